@@ -154,3 +154,13 @@ def test_a_folder_with_a_strangers_entry_is_refused(tmp_path, name):
     os.chown(tmp_path / name, NOBODY, NOBODY)
     with pytest.raises(ConflictError, match=f"belongs to user {NOBODY}"), StateFolder(tmp_path).held():
         pass
+
+
+@pytest.mark.xfail(
+    reason="nothing holds a stopped cluster's ports, and other programs do not ask who listens"
+)
+def test_the_api_port_of_a_stopped_cluster_is_not_free(tmp_path):
+    with running_cluster(clos(pods=1, racks=1, planes=1, spines=1), tmp_path) as cluster:
+        port = httpx.URL(cluster.api[0]).port
+    with pytest.raises(OSError, match="in use"), as_stranger():
+        socket.create_server((LOOPBACK, port)).close()

@@ -4,6 +4,7 @@ import contextlib
 import os
 import queue
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -137,3 +138,21 @@ def test_a_version_is_held_to_the_rights_of_when_it_is_stored(rig, change, statu
             signal_all(workers, signal.SIGCONT)
         assert int(answer.result().split()[1]) in statuses
     assert rig.client.deployments() == []
+
+
+def test_answers_that_nobody_reads_keep_their_turns_and_end_with_their_token(rig):
+    """Otherwise a tenant could make the leader hold a large document for each of a thousand connections."""
+    old, document = rig.add_tenant("acme", vni := rig.vni()), body(vni) + b" " * (32 << 20)
+    rig.client.apply("acme.app", document)
+    assert rig.http(old).get("/v1/deployments/app/versions/1").content == document
+    request = f"GET /v1/deployments/app/versions/1 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {old}"
+    with contextlib.ExitStack() as held:
+        *readers, waiting = [held.enter_context(rig.connect()) for _ in range(SERVED_AT_ONCE + 1)]
+        for reader in readers:
+            reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+            reader.sendall(f"{request}\r\n\r\n".encode())
+            assert reader.recv(12) == b"HTTP/1.1 200"
+        waiting.sendall(f"{request}\r\n\r\n".encode())
+        rig.add_tenant("acme", vni)
+        assert waiting.recv(12) == b"HTTP/1.1 401"
+        assert len(readers[0].makefile("rb").read()) < len(document)

@@ -38,3 +38,11 @@ def test_a_tenant_that_writes_too_fast_waits_and_delays_no_other():
     limits.wait_s("greedy", 40 * rates.UPDATES_PER_S, 100.0)
     with pytest.raises(QuotaError):
         limits.wait_s("greedy", 1, 100.0)
+
+
+def test_a_tenant_that_writes_many_bytes_waits_for_them_and_delays_no_other():
+    limits = rates.ByteRates()
+    limits.charge("greedy", rates.BURST_BYTES, 100.0)
+    assert limits.owed_s("greedy", 100.0) == 0
+    limits.charge("greedy", 3 * rates.BYTES_PER_S, 100.0)
+    assert (limits.owed_s("greedy", 101.0), limits.owed_s("modest", 101.0)) == (2, 0)

@@ -11,6 +11,7 @@ import msgspec
 from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
+from tasuki.entries.groups import check_groups
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register, preset_of
@@ -28,6 +29,7 @@ from tasuki.p4 import (
     load_segment,
     presets_in_bank,
     read_settings,
+    signature_of,
 )
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
@@ -91,6 +93,8 @@ def compile_version(
         entries = load_entries(request.entries, program)
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
+        selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
+        check_groups(selecting, entries)
         if request.p4info is not None:
             schema = Schema.of(program, load_profiles(request.program))
             load_pipeline(program, schema, request.p4info, load_externs(request.program), Settings())

@@ -15,15 +15,18 @@ import structlog
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import catalog_of
 from tasuki.control.callers import commit_guard, require_token
+from tasuki.control.pacing import Pace
 from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
 from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
+from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import encode
 from tasuki.errors import (
     ConflictError,
     DeposedError,
     InputError,
     NotFoundError,
+    QuotaError,
     TasukiError,
     UnavailableError,
 )
@@ -33,11 +36,13 @@ from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, compact, writer
 from tasuki.writes.log import decode_records
+from tasuki.writes.rates import ByteRates
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
-_CHECKS_IN_A_STEP = 250
 _POLL_S = 0.005
+_OWED_IN_PASSING_S = 1.0
+"""A write that finds more owed for those just before it waits again."""
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
 """The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
@@ -82,6 +87,7 @@ class Entries:
         self._writer = Writer(stored, situation)
         self._state = situation.state
         self._rates, self._read_rates = Rates(), Rates()
+        self._byte_rates = ByteRates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._holds: set[str] = set()
         self._answers: dict[int, asyncio.Future[None]] = {}
@@ -101,11 +107,13 @@ class Entries:
             raise InputError(f"A write may have {MOST_UPDATES} updates.")
 
         async def check(schema: Schema) -> Checked:
-            checked = []
+            checked, size_bytes, pace = [], 0, Pace()
             for update in updates:
-                checked.append(schema.check(update))
-                if not len(checked) % _CHECKS_IN_A_STEP:
-                    await asyncio.sleep(0)
+                checked.append(each := schema.check(update))
+                size_bytes += len(each.body or b"") if isinstance(each, CheckedUpdate) else 0
+                if size_bytes > MOST_BYTES:
+                    raise QuotaError(f"A write may have {MOST_BYTES >> 20} MiB, with its groups' weights.")
+                await pace.step()
             return checked
 
         return await self._write(name, check, how, tenant)
@@ -274,7 +282,7 @@ class Entries:
         self, name: str, check: Callable[[Schema], Awaitable[Checked]], how: Write, tenant: str | None
     ) -> Written:
         deployment, is_charged = intent.find(self._state, name), False
-        guard = commit_guard()
+        guard, payer = commit_guard(), tenant or deployment.id
         while True:
             writes = self._writer.deployment(deployment.id)
             while not writes.is_open:
@@ -286,16 +294,21 @@ class Entries:
                 if any(isinstance(each, CheckedUpdate) and each.body for each in updates):
                     require_room(self._term, tenant)
                 is_charged = True
-                if wait_s := self._rates.wait_s(tenant or deployment.id, len(updates), time.monotonic()):
+                if wait_s := self._rates.wait_s(payer, len(updates), time.monotonic()):
                     await asyncio.sleep(wait_s)
+            if owed_s := self._byte_rates.owed_s(payer, time.monotonic()):
+                await asyncio.sleep(owed_s)
             await self._until_writable(deployment)
             async with self._opened(deployment) as writes:
                 await _in_steps(writes.count_banks())
                 is_overtaken = not writes.is_ready_to_decide or deployment.id in self._holds  # by an edit
+                is_overtaken |= self._byte_rates.owed_s(payer, time.monotonic()) > _OWED_IN_PASSING_S
                 if not is_overtaken and writes.schema is schema:
+                    bytes_before = writes.written_bytes
                     written = await _in_steps(
                         writes.decide(replace(how, updates=updates)), lambda: guard(self._state)
                     )
+                    self._byte_rates.charge(payer, writes.written_bytes - bytes_before, time.monotonic())
                     break
         is_all_rejected = written.rejections and (how.atomic or len(written.rejections) == len(updates))
         has_changed_nothing = how.is_a_trial or is_all_rejected
@@ -428,7 +441,8 @@ def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
 
 
 async def _in_steps(steps: Generator[None, None, Found], check: Callable[[], None] = lambda: None) -> Found:
-    """Let the event loop do other work after each step. If `check` raises before one, the rest are left."""
+    """Let the event loop do other work between steps. If `check` raises before one, the rest are left."""
+    pace = Pace()
     with contextlib.closing(steps):
         while True:
             check()
@@ -437,7 +451,7 @@ async def _in_steps(steps: Generator[None, None, Found], check: Callable[[], Non
             except StopIteration as end:
                 result: Found = end.value
                 return result
-            await asyncio.sleep(0)
+            await pace.step()
 
 
 def _read_packed(document: bytes, schema: bytes) -> bytes:

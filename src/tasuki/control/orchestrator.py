@@ -13,6 +13,7 @@ from tasuki.addresses import host_and_port
 from tasuki.control import ledger, schema
 from tasuki.control.builds import compile_version
 from tasuki.control.domain.fleet import reaches_a_controller
+from tasuki.control.hangs import die_if_hung
 from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
@@ -77,6 +78,7 @@ async def _run(settings: OrchestratorSettings) -> None:
             open_store(settings.store_url, tls=settings.directory.tls) as store,
             asyncio.TaskGroup() as tasks,
         ):
+            tasks.create_task(die_if_hung())
             server = ServerContext(settings, store)
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:

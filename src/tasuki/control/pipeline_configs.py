@@ -3,6 +3,7 @@
 All of this runs in a worker. It is apart from the server so that a worker need not import that.
 """
 
+import pickle
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Any
@@ -21,14 +22,16 @@ from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
 _DEVICE_DATA_FIELD = 3
+_BYTES_FOR_EACH_PICKLED = 8
 
 
 @dataclass(frozen=True, slots=True)
 class Config:
-    """What a version's document says to a controller."""
+    """What a version's document says to a controller, and about how much memory that takes."""
 
     pipeline: Pipeline
     cookie: int | None
+    size_bytes: int
 
 
 def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Config:
@@ -37,8 +40,9 @@ def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Confi
     schema = Schema.of(program, load_profiles(request.program))
     externs, settings = load_externs(request.program), read_settings(request.entries)
     pipeline = load_pipeline(program, schema, request.p4info, externs, settings)
-    has_clones_left_out = any(name in FAN_OUT_TABLES for name in left_out)
-    return Config(replace(pipeline, has_clones_left_out=has_clones_left_out), request.cookie)
+    pipeline = replace(pipeline, has_clones_left_out=any(name in FAN_OUT_TABLES for name in left_out))
+    objects_bytes = _BYTES_FOR_EACH_PICKLED * len(pickle.dumps(replace(pipeline, p4info=b"")))
+    return Config(pipeline, request.cookie, len(pipeline.p4info) + objects_bytes)
 
 
 def program_in(name: str, body: bytes) -> bytes:
@@ -50,7 +54,10 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
 
     Meters and digests stay named, which spares the controller a second edit when it turns them on again.
     """
-    config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
+    try:
+        config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
+    except DecodeError:
+        raise InputError("The config is not a ForwardingPipelineConfig.") from None
     present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
     keys["program"] = program = _json_in(config.p4_device_config)

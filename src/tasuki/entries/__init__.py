@@ -3,6 +3,7 @@
 ```
 updates      what a controller writes, and why that may be rejected
 schema       what one version allows
+groups       how much room groups of actions may take
 items        the packed form in which all of it is kept, logged and sent
 contents     the present entries, and what an update does to them
 catalog      a version's schema with the entries that it starts from

@@ -28,12 +28,15 @@ class Contents:
         self._users: dict[_Address, dict[_Address, None]] = {}
         # For each direct meter's rates that have been written to: its number of cells, and those of no row.
         self._free_cells: dict[Space, tuple[int, set[int | None]]] = {}
+        # For each space whose groups have been asked about: the calls of all their lists.
+        self._listed_calls: dict[Space, int] = {}
         for space, held in (spaces or {}).items():
             self.fill(space, held)
 
     def fill(self, space: Space, held: Mapping[bytes, bytes]) -> None:
         """Add many items, none with sources, to an empty space."""
         self.spaces[space].update(held)
+        self._listed_calls.pop(space, None)
         self.size_bytes += sum(map(len, held)) + sum(map(len, held.values()))
 
     def get(self, space: Space, key: bytes) -> bytes | None:
@@ -55,11 +58,21 @@ class Contents:
             self.size_bytes += len(key) + len(value)
             for source in items.sources_in(items.body_in(value)):
                 self._users.setdefault((source.space, source.key), {})[space, key] = None
+        if space in self._listed_calls:
+            self._listed_calls[space] += items.own_calls_in(space.kind, value) if value else 0
+            self._listed_calls[space] -= items.own_calls_in(space.kind, old) if old else 0
         if space in self._free_cells:
             _, free = self._free_cells[space]
             free.update([_cell_in(old)] if old else [])
             free.difference_update([_cell_in(value)] if value else [])
         return old
+
+    def groups_bytes(self, schema: Schema) -> int:
+        """Return the room that its groups take on switches that run a version."""
+        for space in schema.call_bytes.keys() - self._listed_calls.keys():
+            values = self.spaces.get(space, {}).values()
+            self._listed_calls[space] = sum(items.own_calls_in(space.kind, value) for value in values)
+        return sum(self._listed_calls[space] * size for space, size in schema.call_bytes.items())
 
     def free_cell(self, rates: Space, cell_count: int) -> int | None:
         """Return a cell of a direct meter that no row of its rates has, if there is one."""
@@ -188,15 +201,35 @@ class Transaction:
         """Each has a space, a key, the value before and the value after."""
         self.stale: list[_Address] = []
         """Groups and rows whose sources have changed. An update is done once `refresh_next` has taken all."""
+        self._last_steps: dict[_Address, int] = {}
 
     def put(self, space: Space, key: bytes, value: bytes | None) -> None:
         self.steps.append((space, key, self.contents.put(space, key, value), value))
 
     def roll_back(self, kept_steps: int = 0) -> None:
         self.stale.clear()
+        if not kept_steps:
+            self._last_steps.clear()
         while len(self.steps) > kept_steps:
             space, key, old, _ = self.steps.pop()
             self.contents.put(space, key, old)
+
+    def fold(self, since: int) -> list[tuple[Space, bytes]]:
+        """Keep only the last of several values in a row that an item was given, and return the others.
+
+        The steps from `since` on can then be taken back only with all the others.
+        """
+        later, overwritten = self.steps[since:], []
+        del self.steps[since:]
+        for space, key, old, value in later:
+            place = self._last_steps.get((space, key))
+            if place is None or old is None or value is None:
+                self._last_steps[space, key] = len(self.steps)
+                self.steps.append((space, key, old, value))
+            else:
+                self.steps[place] = space, key, self.steps[place][2], value
+                overwritten.append((space, old))
+        return overwritten
 
     def changes(self) -> Changes:
         changes: dict[Space, list[Change]] = defaultdict(list)

@@ -7,7 +7,7 @@ import msgspec
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.items import Body, Kind, Space
-from tasuki.entries.schema import MOST_CALLS, CheckedUpdate, Schema
+from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
 from tasuki.p4.faults import decode, find
@@ -62,8 +62,8 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
             raise InputError(checked.message)
         return checked
     # The reader makes the schema's other checks, and making them twice would take a third of a write's time.
-    if len(row.actions) > MOST_CALLS:
-        raise InputError(f"an entry may have {MOST_CALLS} actions")
+    if schema.tables[row.table].has_selector and len(row.actions) > schema.most_calls[row.table]:
+        raise InputError(f"an entry may have {schema.most_calls[row.table]} actions")
     key = items.row_key(reader.match(row), reader.priority(row))
     if verb is Verb.DELETE:
         return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, None)

@@ -79,6 +79,25 @@ class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_new: bool = False
 
 
+class Step:
+    """Says when long work on items should pause. One that holds a group may cost as much as thousands."""
+
+    MOST_BYTES = 64 << 10
+
+    def __init__(self, most_items: int) -> None:
+        self._most_items = most_items
+        self._items = self._bytes = 0
+
+    def is_full_after(self, value: bytes | None) -> bool:
+        """Count one more item. Once it has said yes, the next step begins."""
+        self._items += 1
+        self._bytes += len(value or b"")
+        if self._items < self._most_items and self._bytes < self.MOST_BYTES:
+            return False
+        self._items = self._bytes = 0
+        return True
+
+
 Changes = Mapping[Space, list[Change]]
 
 encode = msgspec.msgpack.Encoder().encode
@@ -89,6 +108,8 @@ _decode_numbers = msgspec.msgpack.Decoder(list[_Number]).decode
 _decode_id = msgspec.msgpack.Decoder(int).decode
 # An encoded body begins with how many parts it has, and then with how many sources.
 _PARTS_WITH_TIMEOUT, _NO_SOURCES = encode(Body((), ()))[:2]
+_COUNT_BYTES = {0xDC: 2, 0xDD: 4}
+"""After these heads of a MessagePack array comes its length. Any other head is `_NO_SOURCES` plus that."""
 
 
 # Values
@@ -119,6 +140,23 @@ def calls_in(value: bytes) -> tuple[Call, ...]:
 def sources_in(body: bytes) -> tuple[Source, ...]:
     """Return a body's sources. Most have none, and those are not decoded."""
     return () if body[1] == _NO_SOURCES else decode_shallow(body).sources
+
+
+def own_calls_in(kind: Kind, value: bytes) -> int:
+    """Count the calls of the list that an item needs on a switch, without decoding them.
+
+    A lone call is part of its row, and a row that names a group shares the group's list.
+    """
+    has_sources = value[_ORDER_BYTES + 1] != _NO_SOURCES
+    if kind is Kind.GROUP:
+        return sum(source.weight for source in sources_in(body_in(value)))
+    if kind is not Kind.ROW or has_sources:
+        return 0
+    head, at = value[_ORDER_BYTES + 2], _ORDER_BYTES + 3
+    count = (
+        int.from_bytes(value[at : at + _COUNT_BYTES[head]]) if head in _COUNT_BYTES else head - _NO_SOURCES
+    )
+    return count if count > 1 else 0
 
 
 def has_idle_timeout(value: bytes) -> bool:

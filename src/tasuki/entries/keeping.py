@@ -18,6 +18,7 @@ from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents
 from tasuki.entries.documents import describe
+from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import DefaultAction, TableEntry
@@ -58,6 +59,8 @@ def misfits(
     It yields now and then, since it may have to look at a million.
     """
     found: list[str] = []
+    if (wanted := contents.groups_bytes(schema)) > max(MOST_GROUPS_BYTES, contents.groups_bytes(origin)):
+        found.append(f"its groups, which would take {wanted >> 20} MiB: {TOO_MANY_GROUPS}")
     for space in list(contents.spaces):
         held = _tenants_items(contents, space, origin, schema)
         if 0 < schema.capacity(space) < len(held):
@@ -65,8 +68,9 @@ def misfits(
                 f"the {len(held)} entries of {space}: it would have room for {schema.capacity(space)}"
             )
         elif held and not schema.allows_all_of(origin, space):
-            for count, (key, value) in enumerate(held.items(), 1):
-                if not count % _ITEMS_IN_A_STEP:
+            step = items.Step(_ITEMS_IN_A_STEP)
+            for key, value in held.items():
+                if step.is_full_after(value):
                     yield
                 if why := schema.why_unfit(origin, space, key, items.body_in(value)):
                     entity = items.unpack(space, key, items.body_in(value), origin.tables)
@@ -116,8 +120,9 @@ def _carry_space(
     base, held = old.base.get(space, {}), contents.spaces[space]
     fits = len(base) <= schema.capacity(space)
     if fits and not schema.allows_all_of(old.schema, space):
-        for count, (key, value) in enumerate(base.items(), 1):
-            if not count % _ITEMS_IN_A_STEP:
+        step = items.Step(_ITEMS_IN_A_STEP)
+        for key, value in base.items():
+            if step.is_full_after(value):
                 yield
             if held.get(key) != value and schema.why_unfit(old.schema, space, key, items.body_in(value)):
                 fits = False

@@ -7,15 +7,13 @@ from functools import cached_property, lru_cache
 import msgspec
 
 from tasuki import p4
-from tasuki.entries import items
+from tasuki.entries import groups, items
 from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
 from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
 from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Match, Range, TableSignature
 from tasuki.p4.faults import shown, unknown
 from tasuki.p4.limits import MAX_SIZE
 
-MOST_CALLS = 4096
-"""Of one row or group, counting each member as often as its weight says."""
 MOST_METADATA_BYTES = 1 << 16
 _LARGEST_ID = (1 << 32) - 1
 
@@ -87,6 +85,22 @@ class Schema:
             return False
         return (old.keys, old.has_const_entries) == (new.keys, new.has_const_entries)
 
+    @cached_property
+    def call_bytes(self) -> Mapping[Space, int]:
+        """For each space whose items may be groups, what one of their members takes on the switches."""
+        sizes = {Space(Kind.ROW, n): groups.call_bytes(t) for n, t in self.tables.items() if t.has_selector}
+        for name, profile in self.profiles.items():
+            if profile.has_selector:
+                sizes[Space(Kind.GROUP, name)] = sum(
+                    groups.call_bytes(self.tables[t]) for t in profile.tables
+                )
+        return sizes
+
+    @cached_property
+    def most_calls(self) -> Mapping[str, int]:
+        """For each table, how many members one of its groups may have."""
+        return {name: groups.most_calls(t) if t.has_selector else 1 for name, t in self.tables.items()}
+
     def program_default(self, table: str) -> Call | None:
         return items.unpack_calls([self.defaults[table]])[0] if table in self.defaults else None
 
@@ -129,6 +143,8 @@ class Schema:
         if old is None or new is None:
             return False
         if replace(new, max_size=old.max_size, actions=old.actions, rates_table=old.rates_table) != old:
+            return False
+        if self.most_calls[name] < origin.most_calls[name]:
             return False
         if name.startswith(p4.RATES_PREFIX) and new.max_size < old.max_size:  # Its rows may name cells.
             return False
@@ -193,7 +209,9 @@ class Schema:
         if not 0 <= entity.id <= _LARGEST_ID:
             return _invalid("an id has 32 bits")
         if isinstance(entity, Group):
-            return _check_group(entity, profile)
+            return _check_group(
+                entity, profile, min((self.most_calls[t] for t in profile.tables), default=groups.MOST_CALLS)
+            )
         return None if update.verb is Verb.DELETE else self._check_member(entity, profile)
 
     def _check_row(self, update: Update, entry: TableEntry, table: TableSignature) -> Rejection | None:
@@ -215,9 +233,9 @@ class Schema:
             return _invalid("an id has 32 bits")
         if (len(entry.calls) > 1 or entry.group is not None) and not table.has_selector:
             return _invalid("the table has no selector")
-        if len(entry.calls) > MOST_CALLS:
-            return Rejection(Code.RESOURCE_EXHAUSTED, f"an entry may have {MOST_CALLS} actions")
-        for call in entry.calls:
+        if len(entry.calls) > (most := self.most_calls[table.name]):
+            return Rejection(Code.RESOURCE_EXHAUSTED, f"an entry may have {most} actions")
+        for call in entry.calls if len(entry.calls) < 2 else dict.fromkeys(entry.calls):
             if rejection := _check_call(call, table):
                 return rejection
         return None
@@ -243,7 +261,7 @@ def _check_default(verb: Verb, default: DefaultAction, table: TableSignature) ->
     return _check_call(default.call, table) if default.call else None
 
 
-def _check_group(group: Group, profile: ActionProfile) -> Rejection | None:
+def _check_group(group: Group, profile: ActionProfile, most_calls: int) -> Rejection | None:
     if not profile.has_selector:
         return _invalid("the action profile has no selector, and so no groups")
     if len(dict(group.members)) < len(group.members):
@@ -251,8 +269,8 @@ def _check_group(group: Group, profile: ActionProfile) -> Rejection | None:
     for member, weight in group.members:
         if weight < 1 or not 0 <= member <= _LARGEST_ID:
             return _invalid("a member needs an id of 32 bits, and a weight of at least 1")
-    if sum(weight for _, weight in group.members) > MOST_CALLS:
-        return Rejection(Code.RESOURCE_EXHAUSTED, f"a group's weights may add up to {MOST_CALLS}")
+    if sum(weight for _, weight in group.members) > most_calls:
+        return Rejection(Code.RESOURCE_EXHAUSTED, f"a group's weights may add up to {most_calls}")
     return None
 
 

@@ -13,6 +13,8 @@ import msgspec
 from tasuki.entries import Space
 from tasuki.forwarding.packets import REVISIONS
 
+PIECE_BYTES = 1 << 20
+
 
 class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What changed up to `revision`, since the record before. Each space has an encoded list of `Change`."""
@@ -30,6 +32,8 @@ class Feed(msgspec.Struct, frozen=True, array_like=True):
 
     With no `after` it only asks where the replica is. What is older than `floor` may be forgotten. Applying
     a feed twice, or late, does no harm.
+
+    One that is large is sent in several `pieces`, each a feed with a slice of its records (see `piece_of`).
     """
 
     number: int
@@ -40,10 +44,15 @@ class Feed(msgspec.Struct, frozen=True, array_like=True):
     records: tuple[Record, ...] = ()
     floor: int = 0
     stamp: int = 0
+    piece: int = 0
+    pieces: int = 1
 
 
 class Fed(msgspec.Struct, frozen=True, array_like=True):
-    """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`."""
+    """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`.
+
+    With a `next_piece`, it has applied nothing yet, and only asks for that.
+    """
 
     number: int
     generation: int
@@ -51,6 +60,46 @@ class Fed(msgspec.Struct, frozen=True, array_like=True):
     through: int
     stamp: int
     tables: tuple[str, ...] = ()
+    next_piece: int | None = None
+
+
+def piece_of(feed: Feed, piece: int) -> Feed:
+    """Return one piece of a feed. No message is then so long that other feeds and reports wait for it."""
+    pieces = -(-sum(record.size_bytes for record in feed.records) // PIECE_BYTES)
+    if pieces <= 1:
+        return feed
+    records, start = [], piece * PIECE_BYTES
+    for record in feed.records:
+        for space, encoded in record.changes.items():
+            if -PIECE_BYTES < start < len(encoded):
+                records.append(Record(record.revision, {space: encoded[max(start, 0) : start + PIECE_BYTES]}))
+            start -= len(encoded)
+    return msgspec.structs.replace(feed, records=tuple(records), piece=piece, pieces=pieces)
+
+
+class Assembly:
+    """Puts the feeds to one segment of one generation together again. A first piece always starts afresh."""
+
+    def __init__(self) -> None:
+        self._pieces: list[Feed] = []
+
+    def add(self, feed: Feed) -> Feed | Fed:
+        """Return the whole feed once its last piece has come, or else the answer that asks for the next."""
+        if feed.piece == 0 or (self._pieces and self._pieces[0].number != feed.number):
+            self._pieces = []
+        if feed.piece == len(self._pieces):
+            self._pieces.append(feed)
+        if len(self._pieces) < feed.pieces:
+            return Fed(feed.number, feed.generation, feed.segment, 0, 0, next_piece=len(self._pieces))
+        pieces, self._pieces = self._pieces, []
+        slices: dict[int, dict[Space, list[bytes]]] = {}
+        for record in (record for piece in pieces for record in piece.records):
+            for space, encoded in record.changes.items():
+                slices.setdefault(record.revision, {}).setdefault(space, []).append(encoded)
+        records = []
+        for revision, spaces in slices.items():
+            records.append(Record(revision, {space: b"".join(each) for space, each in spaces.items()}))
+        return msgspec.structs.replace(feed, records=tuple(records), piece=0, pieces=1)
 
 
 class Replica(Protocol):

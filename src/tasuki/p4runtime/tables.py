@@ -9,7 +9,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.entries import DefaultAction, TableEntry, Verb
-from tasuki.entries.schema import MOST_CALLS
+from tasuki.entries.groups import MOST_CALLS
 from tasuki.p4 import Call, Masked, Match, Range
 from tasuki.p4runtime import meters
 from tasuki.p4runtime.pipeline import MatchField, Pipeline, Profile, Table

@@ -20,7 +20,7 @@ from tasuki.entries import (
     carry_over,
     misfits,
 )
-from tasuki.entries.items import decode_changes, encode, has_idle_timeout
+from tasuki.entries.items import Step, decode_changes, encode, has_idle_timeout
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
 from tasuki.forwarding.packets import REVISIONS
@@ -111,6 +111,8 @@ class DeploymentWrites:
         self.id = deployment
         self.revision = stored.head.revision
         self._lineages_in_use: set[int] = set()
+        self.written_bytes = 0
+        """What all the writes that this leader has decided take, in the log and on a switch."""
         self.logs = stored.logs
         self.feeding = Feeding(stored.head.revision, stored.logs)
         self.releases: list[Release] = []
@@ -229,12 +231,12 @@ class DeploymentWrites:
             self._versions = list(versions.values())
 
     def _replay(self, lineage: int, catalog: Catalog) -> Generator[None, None, Contents]:
-        contents = Contents(catalog.base)
+        contents, step = Contents(catalog.base), Step(_CHANGES_IN_A_STEP)
         for record in self._all_records(lineage):
             for space, encoded in record.changes.items():
-                for count, change in enumerate(decode_changes(encoded), 1):
+                for change in decode_changes(encoded):
                     contents.put(space, change.key, change.value)
-                    if not count % _CHANGES_IN_A_STEP:
+                    if step.is_full_after(change.value):
                         yield
             yield
         return contents
@@ -435,6 +437,9 @@ class DeploymentWrites:
             transaction.roll_back()
         if changes := transaction.changes():
             self._note(revision, changes)
+            self.written_bytes += transaction.size_bytes
+            for lineage in changes.keys() & self._opened.keys() if transaction.groups_bytes else ():
+                self.logs[lineage].groups_bytes += transaction.groups_bytes
             self._note_timed_rows(revision, changes[latest.build.lineage])
             self.writes[log.origin_of(latest.build.lineage)] += 1
             if write.repeatable:

@@ -19,7 +19,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from tasuki.forwarding import Run
-from tasuki.forwarding.feeds import Fed, Feed, Record
+from tasuki.forwarding.feeds import Fed, Feed, Record, piece_of
 from tasuki.rollout import Generation, Situation, Stage, admits_packets, still_carrying
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
 
@@ -48,6 +48,8 @@ class _Host:
     has_answered: bool = False
     has_seen_the_end: bool = False
     under_way: Feed | None = None
+    piece: int = 0
+    sent_s: float = 0.0
     retry_s: float = 0.0
 
 
@@ -164,6 +166,10 @@ class Feeding:
         host = audience.hosts.get((node, fed.segment)) if audience else None
         if audience is None or host is None or host.under_way is None or host.under_way.number != fed.number:
             return
+        if fed.next_piece is not None:
+            if fed.next_piece != host.piece:  # Or else it answers a repeat, and that piece is on its way.
+                host.piece, host.retry_s = fed.next_piece, -math.inf
+            return
         feed, host.under_way = host.under_way, None
         if feed.after is None:
             self._begin(host, fed, audience.log)
@@ -210,9 +216,11 @@ class Feeding:
                 if is_due or host.under_way:
                     self.is_idle = False
                 if is_due and situation.holds(host.node, audience.generation):
-                    feed = host.under_way = self._feed(audience, host, stamp)
+                    if host.under_way is None or not host.piece:
+                        host.under_way, host.piece = self._feed(audience, host, stamp), 0
+                    feed = piece_of(host.under_way, host.piece)
                     size_bytes = sum(record.size_bytes for record in feed.records)
-                    host.retry_s = now_s + RETRY_S * (1 + size_bytes / FEED_BYTES)
+                    host.sent_s, host.retry_s = now_s, now_s + RETRY_S * (1 + size_bytes / FEED_BYTES)
                     yield host.node, feed
 
     def _catch_up(self, audience: _Audience) -> None:
@@ -228,7 +236,7 @@ class Feeding:
 
     def _is_due(self, host: _Host, log: Log, stamp: int, now_s: float) -> bool:
         if host.under_way is not None:
-            return not host.retry_s - 60 < now_s < host.retry_s  # The clock may have been set back.
+            return not host.sent_s <= now_s < host.retry_s  # The clock may have been set back.
         if host.through is None:
             return True
         return (

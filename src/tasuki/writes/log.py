@@ -22,6 +22,7 @@ from tasuki.forwarding.feeds import Record
 RECORD_OVERHEAD_BYTES = 128
 """About what a record's key and framing take, in the store and in memory."""
 _LEAST_COMPACTED_BYTES = 4 << 10
+_MOST_UNCOMPACTED_GROUPS_BYTES = 16 << 20
 _MERGED_CHANGES = 2000
 _revision_of = attrgetter("revision")
 _VERSION_BITS = 32
@@ -62,6 +63,8 @@ class Log:
     floor: int = 0
     last_changed: dict[str, int] = field(default_factory=dict)
     """For each table, the revision of the last record that changes it."""
+    groups_bytes: int = 0
+    """The room on a switch of the groups that were written since it was last compacted."""
 
     @property
     def is_empty(self) -> bool:
@@ -86,6 +89,10 @@ class Log:
                 old_bytes += record.size_bytes
             else:
                 new_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
+        if new_bytes and self.groups_bytes > _MOST_UNCOMPACTED_GROUPS_BYTES:
+            return (
+                True  # Switches keep a group's earlier lists until then, which may far outweigh the records.
+            )
         return new_bytes >= max(_LEAST_COMPACTED_BYTES, old_bytes // 2)
 
     def replace(self, floor: int, compacted: list[Record]) -> dict[int, Record | None]:
@@ -93,6 +100,7 @@ class Log:
         old = {record.revision: record for record in self.through(floor)}
         new = {record.revision: record for record in compacted}
         self.records, self.floor = compacted + self.records[len(old) :], floor
+        self.groups_bytes = 0
         return {revision: new.get(revision) for revision in old if new.get(revision) != old[revision]}
 
 

@@ -6,6 +6,8 @@ WRITES_PER_S = 2_000
 UPDATES_PER_S = 50_000
 BURST_S = 2.0
 LONGEST_WAIT_S = 20.0
+BYTES_PER_S = 8 << 20
+BURST_BYTES = 64 << 20
 
 
 class Rates:
@@ -23,3 +25,21 @@ class Rates:
             )
         self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
         return max(0.0, start_s - now_s)
+
+
+class ByteRates:
+    """What a write takes is known only once it is decided, so it is the tenant's next one that waits.
+
+    The log, the store and the switches keep all that was written in the last minute, and this bounds that.
+    """
+
+    def __init__(self) -> None:
+        self._spent_until_s: dict[str, float] = {}
+
+    def charge(self, tenant: str, size_bytes: int, now_s: float) -> None:
+        saved_up_s = now_s - BURST_BYTES / BYTES_PER_S
+        start_s = max(self._spent_until_s.get(tenant, saved_up_s), saved_up_s)
+        self._spent_until_s[tenant] = start_s + size_bytes / BYTES_PER_S
+
+    def owed_s(self, tenant: str, now_s: float) -> float:
+        return max(0.0, self._spent_until_s.get(tenant, now_s) - now_s)

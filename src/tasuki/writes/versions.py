@@ -15,13 +15,23 @@ from tasuki.entries import (
     Space,
     Transaction,
 )
-from tasuki.entries.items import SESSION_SPACES, body_in, order_in, value_of
+from tasuki.entries.contents import MOST_BYTES
+from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
+from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, value_of
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
 _TOO_MANY = Rejection(
     Code.RESOURCE_EXHAUSTED, f"a write may change {_MOST_ITEMS} entries, counting those that follow a group"
 )
+_TOO_LARGE = Rejection(
+    Code.RESOURCE_EXHAUSTED,
+    f"a write may change {MOST_BYTES >> 20} MiB, counting the rows that follow a group",
+)
+_MOST_WORK_BYTES = 16 * MOST_BYTES
+"""Of all the values that a write makes, with those that it overwrites or takes back itself."""
+
+_Step = tuple[Space, bytes, bytes | None, bytes | None]
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -60,6 +70,9 @@ class JointTransaction:
     """An update is judged by the latest version's entries. What it does there is then done to the others'.
 
     So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
+
+    `size_bytes` is what its changes take in the log and on a switch, and `groups_bytes` the part of that
+    which is lists of calls.
     """
 
     def __init__(self, latest: Version, others: Sequence[Version], banks: Sequence[TwoBanks] = ()) -> None:
@@ -69,32 +82,69 @@ class JointTransaction:
         self._transactions = {version.lineage: Transaction(version.contents) for version in others}
         self._transactions[latest.lineage] = self._own
         self._differs: dict[tuple[Version, Space], bool] = {}
+        self._step = Step(_ITEMS_IN_A_STEP)
+        self._folded_items = self._work_bytes = 0
+        self.size_bytes = self.groups_bytes = 0
 
     def apply(self, update: CheckedUpdate, order: int) -> Generator[None, None, Rejection | None]:
-        """Carry out one update everywhere, or else nowhere. It yields after every so many items."""
-        own = self._own
+        """Carry out one update everywhere, or else nowhere. It yields after each `Step`."""
+        if self._work_bytes > _MOST_WORK_BYTES:
+            return _TOO_LARGE
+        own, sizes_before = self._own, (self.size_bytes, self.groups_bytes)
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
         done = len(own.steps)
         rows_before = {b: b.rows_for(update.key) for b in self._sizes_before if b.space == update.space}
         rejection = own.apply(update, self._latest.schema, order)
         if rejection is None and update.space in SESSION_SPACES:
             self._log_in_both_pipelines(update)
+        if self._step.is_full_after(update.body):
+            yield
         while rejection is None:
-            rejection = self._repeat(own.steps[done:]) if self._others else None
-            done = len(own.steps)
-            if not done % _ITEMS_IN_A_STEP:
-                yield
+            steps, done = own.steps[done:], len(own.steps)
+            rejection = (self._repeat(steps) if self._others else None) or self._weigh(steps)
             if rejection or not own.stale:
                 break
-            rejection = own.refresh_next() if done + len(own.stale) <= _MOST_ITEMS else _TOO_MANY
+            if self._step.is_full_after(own.steps[-1][3]):
+                yield
+            is_too_many = self._folded_items + done + len(own.stale) > _MOST_ITEMS
+            rejection = _TOO_MANY if is_too_many else own.refresh_next()
+        if own.steps and self._step.is_full_after(own.steps[-1][3]):
+            yield
         if rows_before and not rejection:
             rejection = _take_room(rows_before, update.key)
-        if rejection:
-            for transaction, mark in zip(self._transactions.values(), marks, strict=True):
+        for transaction, mark in zip(self._transactions.values(), marks, strict=True):
+            if rejection:
                 transaction.roll_back(mark)
+                self.size_bytes, self.groups_bytes = sizes_before
+            elif (overwritten := transaction.fold(mark)) and transaction is own:
+                self._folded_items += len(overwritten)
+                for space, value in overwritten:
+                    self._count(space, value, -1)
         return rejection
 
+    def _weigh(self, steps: Sequence[_Step]) -> Rejection | None:
+        """Count what some steps have written. Reject them if the write, or the groups, are then too large."""
+        has_grown = False
+        for space, _, old, value in steps:
+            if value is not None:
+                self._work_bytes += len(value)
+                calls = self._count(space, value, 1)
+                has_grown |= calls > 0 and (old is None or calls > own_calls_in(space.kind, old))
+        for version in (self._latest, *self._others) if has_grown else ():
+            if version.contents.groups_bytes(version.schema) > MOST_GROUPS_BYTES:
+                return Rejection(Code.RESOURCE_EXHAUSTED, TOO_MANY_GROUPS)
+        return _TOO_LARGE if self.size_bytes > MOST_BYTES else None
+
+    def _count(self, space: Space, value: bytes, times: int) -> int:
+        """Add a value to the sizes, or take it off. Return how many calls its list has."""
+        call_bytes = self._latest.schema.call_bytes.get(space, 0)
+        calls = own_calls_in(space.kind, value) if call_bytes else 0
+        self.groups_bytes += times * calls * call_bytes
+        self.size_bytes += times * (len(value) + calls * call_bytes)
+        return calls
+
     def roll_back(self) -> None:
+        self.size_bytes = self.groups_bytes = 0
         for transaction in self._transactions.values():
             transaction.roll_back()
         for banks, size in self._sizes_before.items():
@@ -111,7 +161,7 @@ class JointTransaction:
             if space not in self._latest.schema.session_spaces:
                 self._own.put(space, update.key, value)
 
-    def _repeat(self, steps: Iterable[tuple[Space, bytes, bytes | None, bytes | None]]) -> Rejection | None:
+    def _repeat(self, steps: Iterable[_Step]) -> Rejection | None:
         for space, key, _, value in steps:
             passed_over = self._with_other_rows(space) if value is None else {}
             if (version := passed_over.get(self._latest.lineage)) is not None:

@@ -4,8 +4,8 @@ import asyncio
 import hmac
 import secrets
 import time
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Coroutine
-from contextlib import AbstractAsyncContextManager
+from collections.abc import Callable, Coroutine
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Annotated, Any, ClassVar
@@ -14,7 +14,7 @@ from fastapi import Depends, HTTPException, Request, Response
 from fastapi.responses import StreamingResponse
 from fastapi.routing import APIRoute
 from starlette.requests import ClientDisconnect
-from starlette.types import Message
+from starlette.types import Message, Receive, Scope, Send
 
 from tasuki.control.callers import require_token
 from tasuki.control.http.context import ServerContext
@@ -29,6 +29,7 @@ from tasuki.wire.directory import Directory
 LARGEST_DEPLOYMENT_BYTES = 64 << 20
 LARGEST_BODY_BYTES = 1 << 20
 BODY_TIMEOUT_S = 60.0
+LONG_ANSWER_BYTES = 256 << 10
 HAS_ARRIVED = "has_arrived"
 """Set in a request's scope once all of it is here. Most are by the time they are read, and need no timer."""
 
@@ -185,7 +186,9 @@ class GuardedRoute(APIRoute):
             if context.tenant and not self.for_tenants:
                 raise ForbiddenError("Only the operator may do this.")
             is_read = request.method == "GET"
-            async with context.lasting(), context.server.queues.turn(context.tenant, is_read=is_read):
+            async with AsyncExitStack() as held:
+                await held.enter_async_context(context.lasting())
+                await held.enter_async_context(context.server.queues.turn(context.tenant, is_read=is_read))
                 if not is_read:  # Nothing may change before the whole request has come.
                     request = _with_json(request, await read_body(request, self.largest_body_bytes))
                     if context.tenant:  # Its rights may have changed while it waited, or its body was coming.
@@ -195,9 +198,9 @@ class GuardedRoute(APIRoute):
                 response = await handle(request)
                 if is_read:
                     require_token(context.leader.state)
-            if isinstance(response, StreamingResponse):
-                response.body_iterator = _while_valid(response.body_iterator, context)
-            return response
+                if isinstance(response, StreamingResponse) or len(response.body) > LONG_ANSWER_BYTES:
+                    return _LongAnswer(response, held.pop_all())
+                return response
 
         return guarded
 
@@ -211,12 +214,28 @@ class GuardedRoute(APIRoute):
         return repeats.Keyed(caller.name, digest(own_key.encode()), digest(asked.encode()))
 
 
-async def _while_valid(chunks: AsyncIterable[Any], context: RequestContext) -> AsyncIterator[Any]:
-    """Break an answer off once its token has ended, since its reader can make it last."""
-    async for chunk in chunks:
-        if not context.has_valid_token(context.leader.state):
-            raise EndedTokenError("The token ended while its answer was being sent.")
-        yield chunk
+class _LongAnswer(Response):
+    """An answer that its reader can make last, and that the leader must hold meanwhile.
+
+    So it keeps its request's turn, ends with its token, and is broken off if the reader takes nothing.
+    """
+
+    def __init__(self, answer: Response, held: AsyncExitStack) -> None:
+        super().__init__(status_code=answer.status_code)
+        self._answer, self._held = answer, held
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_in_pieces(message: Message) -> None:
+            body = message.get("body", b"")
+            for start in range(0, len(body) or 1, LONG_ANSWER_BYTES):
+                end = start + LONG_ANSWER_BYTES
+                piece = {"body": body[start:end], "more_body": end < len(body) or message.get("more_body")}
+                async with asyncio.timeout(BODY_TIMEOUT_S):
+                    await send({**message, **piece} if body else message)
+
+        with suppress(EndedTokenError, TimeoutError):  # The server closes a connection whose answer is cut.
+            async with self._held:
+                await self._answer(scope, receive, send_in_pieces)
 
 
 class SubmissionRoute(GuardedRoute):

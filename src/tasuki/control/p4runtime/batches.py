@@ -8,10 +8,9 @@ A batch with an idempotency key takes effect once. Its entries' receipt also say
 before them, and one that goes on to set counters or registers stores its whole outcome when it has.
 """
 
-import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Mapping
 from dataclasses import replace
-from functools import partial, reduce
 
 import msgspec
 from finsy.proto import p4r
@@ -21,10 +20,11 @@ from grpclib.exceptions import GRPCError
 from tasuki import api, p4
 from tasuki.control.callers import commit_guard
 from tasuki.control.inspection import arrays
-from tasuki.control.p4runtime import configs
+from tasuki.control.p4runtime import configs, framing
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.entries import MOST_UPDATES, Verb, View
+from tasuki.control.pacing import Pace
+from tasuki.entries import TableEntry, Verb, View
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
@@ -34,8 +34,12 @@ from tasuki.writes import Repeatable, Write, Written
 
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
 _ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC)
-_PARTS_IN_A_STEP = 100
-"""After so many, other tenants' calls get a turn."""
+MOST_CALLS_IN_A_BATCH = 1 << 24
+"""Of its one-shot groups, counting each member as often as its weight says."""
+MOST_COUNTER_CELLS = 1 << 18
+"""That one batch sets. An update that a later one overwrites whole does not count."""
+MOST_UNUSED_CELLS = 1 << 16
+"""Of a deployment's counters that no table uses. No switch's room bounds those, and the leader keeps them."""
 _RESPONSE_BYTES = 256 << 10
 
 
@@ -91,38 +95,46 @@ class _Batch:
 
 
 async def write(switch: Switch, call: Call) -> None:
-    request = calls.parse(p4r.WriteRequest, await calls.receive_request(call))
+    request, encoded = await framing.take_apart(
+        p4r.WriteRequest, await calls.receive_request(call), "updates"
+    )
     switch.require_device(request.device_id)
     switch.controllers.arbiter.require_primary(request)
-    if len(request.updates) > MOST_UPDATES:
-        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A batch may have {MOST_UPDATES} updates.")
-    repeatable = switch.repeatable(call, request)
+    updates = framing.Parts(p4r.Update, encoded)
+    repeatable = switch.repeatable(call, request, encoded)
     with switch.controllers.changing():
         async with switch.controllers.turn_of(repeatable):
-            batch = await _write_once(switch, request, repeatable)
+            batch = await _write_once(switch, request, updates, repeatable)
     batch.report()
     await calls.send(call, p4r.WriteResponse())
 
 
-async def _write_once(switch: Switch, request: p4r.WriteRequest, repeatable: Repeatable | None) -> _Batch:
+async def _write_once(
+    switch: Switch,
+    request: p4r.WriteRequest,
+    updates: framing.Parts[p4r.Update],
+    repeatable: Repeatable | None,
+) -> _Batch:
     """Do what is left of a batch, which is all of it unless it is a repeat."""
-    entries, batch = switch.leader.entries, _Batch(len(request.updates), is_atomic=False)
+    entries, batch = switch.leader.entries, _Batch(len(updates), is_atomic=False)
     earlier = await entries.earlier_answer(switch.deployment.name, repeatable)
     if earlier and batch.follow(earlier):
         return batch
     if repeatable:
         entries.require_unused(switch.deployment, repeatable)
-    batch = await _plan(request, (await switch.config()).pipeline)
+    batch = await _plan(request, updates, (await switch.config()).pipeline)
     switch.require_access()
     needs_an_edit = any(plan.settings for plan in batch.plans.values())
     if earlier is None:
         if needs_an_edit:
-            batch = await _edit_program(switch, request, batch)
+            batch = await _edit_program(switch, request, updates, batch)
         await _check_before(switch, batch)
         batch.stop_if_atomic()
 
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
-    counters = [plan.counter for plan in batch.plans.values() if plan.counter]
+    counters = _counter_writes(batch)
+    if counters:
+        _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
     counts = await arrays.read_counts(switch.leader, switch.deployment, of=counters) if counters else None
     is_only_entries = batch.is_only_entries and not needs_an_edit
     if earlier:
@@ -134,33 +146,65 @@ async def _write_once(switch: Switch, request: p4r.WriteRequest, repeatable: Rep
 
     await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
     if counts:
-        counters = [plan.counter for plan in batch.plans.values() if plan.counter]
-        await arrays.write_counters(switch.leader, switch.deployment, counts, counters)
+        await arrays.write_counters(switch.leader, switch.deployment, counts, _counter_writes(batch))
     await _write_registers(switch, batch)
     if repeatable and batch.plans and not is_only_entries:
         await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
     return batch
 
 
-async def _plan(request: p4r.WriteRequest, pipeline: Pipeline) -> _Batch:
+async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], pipeline: Pipeline) -> _Batch:
     if request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
         raise invalid("The request's atomicity is none that P4Runtime has.")
-    batch = _Batch(len(request.updates), is_atomic=request.atomicity in _ATOMIC)
-    for position, update in enumerate(request.updates):
+    batch, pace, call_count = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), Pace(), 0
+    for position, update in enumerate(updates):
         try:
             kind, message = kind_of(update.entity)
             if update.type not in _VERBS:
                 raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
-            batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
+            plan = batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
+            if plan.update and isinstance(plan.update.entity, TableEntry):
+                call_count += len(plan.update.entity.calls)
         except GRPCError as error:
             batch.reject(position, error.with_traceback(None))
-        if (position + 1) % _PARTS_IN_A_STEP == 0:
-            await asyncio.sleep(0)
-    if batch.is_atomic and len(request.updates) > 1 and any(map(_sets_value_set, batch.plans.values())):
+        if call_count > MOST_CALLS_IN_A_BATCH:
+            most = f"The weights in a batch may add up to {MOST_CALLS_IN_A_BATCH}."
+            raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
+        await pace.step()
+    if batch.is_atomic and len(updates) > 1 and any(map(_sets_value_set, batch.plans.values())):
         raise GRPCError(Status.UNIMPLEMENTED, "An atomic batch that sets a value set can do nothing else.")
     if batch.is_atomic and any(map(_sets_cells, batch.plans.values())):
         raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
     return batch
+
+
+def _counter_writes(batch: _Batch) -> list[arrays.CounterWrite]:
+    """List a batch's writes to counters in order, but none that a later one to every cell overwrites."""
+    writes, overwritten = [], set()
+    for plan in reversed(batch.plans.values()):
+        if (write := plan.counter) and write.name not in overwritten:
+            writes.append(write)
+            if write.cells is None or len(write.cells) > 1:
+                overwritten.add(write.name)
+    return writes[::-1]
+
+
+def _limit_counter_cells(switch: Switch, pipeline: Pipeline, writes: list[arrays.CounterWrite]) -> None:
+    if sum(len(write.cells or ()) for write in writes) > MOST_COUNTER_CELLS:
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A batch may set {MOST_COUNTER_CELLS} cells of counters.")
+    state, deployment = switch.leader.state, switch.deployment
+    unused = {counter.name for counter in pipeline.counters.values()}
+    for segment in state.target(deployment).chain.segments:
+        unused.difference_update(array.name for array in segment.needs.arrays)
+    wanted: set[tuple[str, int]] = set()
+    for write in writes:
+        if write.name in unused and any(write.count):
+            wanted.update((write.name, cell) for cell in write.cells or ())
+    held = state.totals[deployment.id].counters if deployment.id in state.totals else {}
+    added = sum(cell not in held.get(name, ()) for name, cell in wanted)
+    if added and added + sum(len(held.get(name, ())) for name in unused) > MOST_UNUSED_CELLS:
+        most = f"Counters that no table uses may have {MOST_UNUSED_CELLS} cells set, in all."
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
 
 
 def _sets_cells(plan: Plan) -> bool:
@@ -171,20 +215,25 @@ def _sets_value_set(plan: Plan) -> bool:
     return bool(plan.settings and plan.settings.value_sets)
 
 
-async def _edit_program(switch: Switch, request: p4r.WriteRequest, batch: _Batch) -> _Batch:
+async def _edit_program(
+    switch: Switch, request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], batch: _Batch
+) -> _Batch:
     """Give the program all the settings that a batch needs, in one edit. Return the batch planned again."""
     if batch.is_atomic:
         await _try_out(switch, batch)
-    needs = [plan.settings for plan in batch.plans.values() if plan.settings]
+    needed, pace = p4.Settings(), Pace()
+    for settings in [plan.settings for plan in batch.plans.values() if plan.settings]:
+        needed = needed.overridden_by(settings)
+        await pace.step()
     failure = None
     try:
-        await configs.add_settings(switch, reduce(p4.Settings.overridden_by, needs))
+        await configs.add_settings(switch, needed)
     except api.RefusedError as error:
         failure = GRPCError(Status.RESOURCE_EXHAUSTED, f"This needs an edit of the program. {error}")
     except (ConflictError, InputError) as error:
         failure = GRPCError(Status.FAILED_PRECONDITION, f"This needs an edit of the program. {error}")
     switch.controllers.arbiter.require_primary(request)
-    batch = await _plan(request, (await switch.config()).pipeline)
+    batch = await _plan(request, updates, (await switch.config()).pipeline)
     for position, plan in list(batch.plans.items()):
         if plan.settings and (failure or not _sets_value_set(plan)):
             batch.reject(position, failure or GRPCError(Status.ABORTED, "Another edit came in between."))
@@ -210,18 +259,21 @@ async def _check_before(switch: Switch, batch: _Batch) -> None:
 
 
 async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[View], None]]) -> None:
-    def run_checks(positions: Sequence[int], view: View) -> None:
-        for position in positions:
+    def run_some(view: View) -> None:
+        step = Pace()
+        while waiting:
+            position, check = waiting.popleft()
             try:
-                checks[position](view)
+                check(view)
             except GRPCError as error:
                 batch.reject(position, error.with_traceback(None))
+            if step.is_due:
+                return
 
-    positions, entries = list(checks), switch.leader.entries
-    for start in range(0, len(positions), _PARTS_IN_A_STEP):
-        step = positions[start : start + _PARTS_IN_A_STEP]
-        await entries.read(switch.deployment.name, partial(run_checks, step))
-        await asyncio.sleep(0)
+    waiting, pace = deque(checks.items()), Pace()
+    while waiting:
+        await pace.step()
+        await switch.leader.entries.read(switch.deployment.name, run_some)
 
 
 async def _write_entries(switch: Switch, batch: _Batch, how: Write) -> None:
@@ -253,15 +305,16 @@ async def _write_registers(switch: Switch, batch: _Batch) -> None:
 
 async def read(switch: Switch, call: Call) -> None:
     """Entities are made only as fast as the controller takes them."""
-    request = calls.parse(p4r.ReadRequest, await calls.receive_request(call))
+    request, encoded = await framing.take_apart(
+        p4r.ReadRequest, await calls.receive_request(call), "entities"
+    )
     switch.require_device(request.device_id)
-    if len(request.entities) > MOST_UPDATES:
-        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A batch may have {MOST_UPDATES} entities.")
+    entities = framing.Parts(p4r.Entity, encoded)
     version = switch.deployment.version
     reader = Reader(switch, version, (await switch.config(version)).pipeline)
     outcomes: list[GRPCError | None] = []
     response, size_bytes = p4r.ReadResponse(), 0
-    for wanted in request.entities:
+    for wanted in entities:
         try:
             kind, message = kind_of(wanted)
             async for entity in kind.read(reader, message):
@@ -270,12 +323,11 @@ async def read(switch: Switch, call: Call) -> None:
                 if size_bytes > _RESPONSE_BYTES:
                     await calls.send(call, response)
                     response, size_bytes = p4r.ReadResponse(), 0
-                if len(response.entities) % _PARTS_IN_A_STEP == 0:
-                    await asyncio.sleep(0)
+                await reader.pace.step()
             outcomes.append(None)
         except GRPCError as error:
             outcomes.append(error.with_traceback(None))
-        await asyncio.sleep(0)
+        await reader.pace.step()
     await calls.send(call, response)
     if any(outcomes):
         raise calls.batch_error(outcomes)

@@ -13,6 +13,7 @@ from grpclib.exceptions import GRPCError
 from tasuki import p4
 from tasuki.control.http.routes import submissions
 from tasuki.control.inspection import arrays
+from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pipeline_configs import program_in, with_config, with_settings
 from tasuki.errors import ConflictError
@@ -33,27 +34,28 @@ _BEGUN, _DONE = b"begun", b"done"
 
 async def set_pipeline(switch: Switch, call: Call) -> None:
     """A commit is answered once the version is live."""
-    request = calls.parse(_Set, await calls.receive_request(call))
+    request, config = await framing.take_apart(_Set, await calls.receive_request(call), "config")
     switch.require_device(request.device_id)
     switch.controllers.arbiter.require_primary(request)
     if request.action not in (*_TAKE_A_CONFIG, _Set.COMMIT):
         raise invalid("The request has no action.")
-    if request.HasField("config") != (request.action in _TAKE_A_CONFIG):
+    if bool(config) != (request.action in _TAKE_A_CONFIG):
         raise invalid("COMMIT takes no config, and every other action needs one.")
-    repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request)
+    repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
     async with switch.controllers.turn_of(repeatable):
         earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
         if repeatable:
             switch.leader.entries.require_unused(switch.deployment, repeatable)
         if earlier is None or earlier.progress != _DONE:
             key = calls.header(call, calls.IDEMPOTENCY_KEY)
-            await _set(switch, request, key, repeatable, has_begun=earlier is not None)
+            await _set(switch, request, b"".join(config), key, repeatable, has_begun=earlier is not None)
     await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
 
 
 async def _set(
     switch: Switch,
     request: p4r.SetForwardingPipelineConfigRequest,
+    config: bytes,
     key: str,
     repeatable: Repeatable | None,
     *,
@@ -68,7 +70,7 @@ async def _set(
     commits = request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE)
     with switch.controllers.changing():
         if request.action in _TAKE_A_CONFIG:
-            await _submit(switch, request, key, repeatable)
+            await _submit(switch, request, config, key, repeatable)
         elif not has_begun:
             if not (switch.deployment.paused and switch.leader.state.is_held(switch.deployment)):
                 raise GRPCError(Status.NOT_FOUND, "No config is saved.")
@@ -84,13 +86,17 @@ async def _set(
 
 
 async def _submit(
-    switch: Switch, request: p4r.SetForwardingPipelineConfigRequest, key: str, repeatable: Repeatable | None
+    switch: Switch,
+    request: p4r.SetForwardingPipelineConfigRequest,
+    config: bytes,
+    key: str,
+    repeatable: Repeatable | None,
 ) -> None:
     context, leader, before = switch.context, switch.leader, switch.deployment
     rewrite = partial(
         with_config,
         await leader.blobs.get(switch.document(before.version)),
-        request.config.SerializeToString(),
+        config,
         keep_entries=request.action == _Set.RECONCILE_AND_COMMIT,
     )
     body = await leader.workers.run(rewrite, context.tenant)
@@ -151,15 +157,15 @@ async def get_pipeline(switch: Switch, call: Call) -> None:
     switch.require_device(request.device_id)
     if request.response_type not in _Get.ResponseType.values():
         raise invalid("The request's response_type is none that P4Runtime has.")
-    version, response = switch.deployment.version, p4r.GetForwardingPipelineConfigResponse()
+    version, shown, p4info = switch.deployment.version, p4r.ForwardingPipelineConfig(), b""
     config = await switch.config(version)
-    response.config.SetInParent()
     if config.cookie is not None:
-        response.config.cookie.cookie = config.cookie
+        shown.cookie.cookie = config.cookie
     if request.response_type in (_Get.ALL, _Get.P4INFO_AND_COOKIE):
-        response.config.p4info.MergeFromString(config.pipeline.p4info)
+        p4info = framing.as_field(p4r.ForwardingPipelineConfig, "p4info", config.pipeline.p4info)
     if request.response_type in (_Get.ALL, _Get.DEVICE_CONFIG_AND_COOKIE):
         body = await switch.leader.blobs.get(switch.document(version))
         reading = partial(program_in, switch.found.name, body)
-        response.config.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
-    await calls.send(call, response)
+        shown.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
+    encoded = p4info + shown.SerializeToString()
+    await calls.send(call, framing.as_field(p4r.GetForwardingPipelineConfigResponse, "config", encoded))

@@ -17,6 +17,7 @@ from grpclib.exceptions import GRPCError
 from tasuki import p4
 from tasuki.control.inspection import arrays as cells
 from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.entries.items import row_key
 from tasuki.errors import UnavailableError
@@ -51,6 +52,7 @@ class Reader:
 
     def __init__(self, switch: Switch, version: int, pipeline: Pipeline) -> None:
         self.switch, self.pipeline = switch, pipeline
+        self.pace = Pace()
         self._version = version
         self._counts: cells.Arrays | None = None
 
@@ -106,7 +108,7 @@ async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIt
     for table in _tables_to_read(reader.pipeline, wanted):
         if wanted.HasField("time_since_last_hit") and not table.hits:
             raise invalid(f"Table {table.name!r} has no idle time-out.")
-        for row in await _rows(reader, table, wanted):
+        async for row in _rows(reader, table, wanted):
             message = tables.write_row(table, row)
             if not tables.passes_filters(message, wanted):
                 continue
@@ -155,7 +157,7 @@ async def _rows_with_resources(
 ) -> AsyncIterator[TableEntry]:
     """Yield the rows whose direct counters or meters are read. A match that finds none is an error."""
     is_found = False
-    for row in await _rows(reader, table, wanted):
+    async for row in _rows(reader, table, wanted):
         if isinstance(row, TableEntry) and wanted.priority in (0, row.priority):
             is_found = True
             yield row
@@ -182,7 +184,7 @@ def _tables_to_read(pipeline: Pipeline, wanted: p4r.TableEntry) -> list[Table]:
     return chosen(pipeline.tables, wanted.table_id, "table")
 
 
-async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> Iterable[tables.Row]:
+async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> AsyncIterator[tables.Row]:
     """Find the rows that have the match which a read asks for, if it asks for one."""
     match = tables.read_match(table, wanted) if wanted.match else None
 
@@ -196,8 +198,10 @@ async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> Iterabl
     def is_wanted(row: tables.Row) -> bool:
         return match is None or (isinstance(row, TableEntry) and row.match == match)
 
-    rows = (row for row in await reader.pick(pick) if isinstance(row, TableEntry | DefaultAction))
-    return filter(is_wanted, rows)
+    for row in await reader.pick(pick):
+        if isinstance(row, TableEntry | DefaultAction) and is_wanted(row):
+            yield row
+        await reader.pace.step()  # A million may be passed over.
 
 
 def _require_counter(table: Table, entry: p4r.TableEntry) -> str:
@@ -239,9 +243,10 @@ async def _read_members(reader: Reader, wanted: p4r.ActionProfileMember) -> Asyn
 
 def _plan_group(pipeline: Pipeline, verb: Verb, message: p4r.ActionProfileGroup) -> Plan:
     profile = by_id(pipeline.profiles, message.action_profile_id, "action profile")
+    size = p4r.ActionProfileGroup(group_id=message.group_id, max_size=message.max_size)  # not to keep it all
     checks: Mapping[Verb, Callable[[View], None]] = {
         Verb.INSERT: partial(profiles.require_one_style, profile, is_one_shot=False),
-        Verb.MODIFY: partial(profiles.require_same_max_size, profile, message),
+        Verb.MODIFY: partial(profiles.require_same_max_size, profile, size),
     }
     return Plan(checks.get(verb), Update(verb, profiles.read_group(profile, verb, message)))
 
@@ -286,6 +291,7 @@ async def _read_replicas(
         for row in await reader.pick(partial(View.all_in, space=Space(Kind.ROW, table))):
             if isinstance(row, TableEntry) and (not number or row.match[0].matches(number)):
                 yield p4r.Entity(packet_replication_engine_entry=replication.write_row(row))
+            await reader.pace.step()
 
 
 # Meters

@@ -24,6 +24,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import MOST_PPS
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
@@ -143,6 +144,7 @@ async def serve(switch: Switch, call: Call) -> None:
 
 async def _hear(controller: Controller, call: Call) -> None:
     """A bad bid ends the stream. Any other bad request is answered with an error message."""
+    pace = Pace()
     while (encoded := await calls.receive(call)) is not None:
         request = calls.parse(p4r.StreamMessageRequest, encoded)
         kind = request.WhichOneof("update")
@@ -152,7 +154,8 @@ async def _hear(controller: Controller, call: Call) -> None:
             if kind == "arbitration":
                 raise
             controller.offer([_stream_error(request, error)])
-        await asyncio.sleep(0)
+        del request  # The next may be long in coming.
+        await pace.step()
 
 
 def _stream_error(request: p4r.StreamMessageRequest, error: GRPCError) -> p4r.StreamMessageResponse:

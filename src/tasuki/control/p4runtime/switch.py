@@ -18,6 +18,7 @@ from tasuki.control.callers import require_token
 from tasuki.control.http.access import RequestContext
 from tasuki.control.leader import Leader
 from tasuki.control.pipeline_configs import Config, load_config
+from tasuki.entries.items import encode
 from tasuki.errors import DeposedError, NotFoundError
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.digests import DigestLists
@@ -27,7 +28,7 @@ from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
 from tasuki.writes import Repeatable
 
-_CACHED_PIPELINES = 512
+CACHED_PIPELINES_BYTES = 192 << 20
 RETURN_WITHIN_S = 35.0
 """For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
 _STALL_S = 2.0
@@ -38,7 +39,9 @@ class Pipelines:
     """The configs that controllers have lately needed, by their document's digest and the tables left out."""
 
     def __init__(self) -> None:
-        self._configs: LRUCache[tuple[str, tuple[str, ...]], Config] = LRUCache(_CACHED_PIPELINES)
+        self._configs: LRUCache[tuple[str, tuple[str, ...]], Config] = LRUCache(
+            CACHED_PIPELINES_BYTES, getsizeof=lambda config: min(config.size_bytes, CACHED_PIPELINES_BYTES)
+        )
 
     async def of(
         self, name: str, document: str, leader: Leader, tenant: str | None, left_out: tuple[str, ...] = ()
@@ -141,14 +144,19 @@ class Switch:
 
     @staticmethod
     def repeatable(
-        call: calls.Call, request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
+        call: calls.Call,
+        request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest,
+        parts: list[bytes],
     ) -> Repeatable | None:
-        """Identify a request that has an idempotency key. Its repeat may come with a higher election id."""
+        """Identify a request that has an idempotency key. Its repeat may come with a higher election id.
+
+        `parts` are those that `framing` has taken out of it.
+        """
         if not (key := calls.header(call, calls.IDEMPOTENCY_KEY)):
             return None
         bare = copy.copy(request)
         bare.ClearField("election_id")
-        return Repeatable.of(key, bare.DESCRIPTOR.name.encode() + bare.SerializeToString())
+        return Repeatable.of(key, encode([bare.DESCRIPTOR.name, bare.SerializeToString(), *parts]))
 
     def require_device(self, device_id: int) -> None:
         if device_id != self.device_id:

@@ -11,7 +11,7 @@ import structlog
 from tasuki.emulator import engine
 from tasuki.emulator.node import Node
 from tasuki.forwarding import Binding, NodeRoutes
-from tasuki.forwarding.feeds import Fed, Feed, take_feed
+from tasuki.forwarding.feeds import Assembly, Fed, Feed, take_feed
 
 log = structlog.get_logger()
 
@@ -20,6 +20,7 @@ log = structlog.get_logger()
 class _Job:
     generation: int
     segment: int
+    number: int
     steps: Iterator[Fed | None]
     answer: Callable[[Fed], None]
 
@@ -34,6 +35,7 @@ class Replicas:
         self._node = node
         self._replicas: dict[Binding, engine.Replica] = {}
         self._queues: dict[engine.Replica, deque[_Job]] = {}
+        self._assemblies: dict[tuple[int, int], Assembly] = {}
 
     def of(self, binding: Binding, segment: engine.RunningSegment, bank: engine.Bank) -> engine.Replica:
         if binding not in self._replicas:
@@ -44,20 +46,39 @@ class Replicas:
         """Forget the replicas that none of these generations runs."""
         in_use = {binding for each in routes for binding in each.bindings.values()}
         self._replicas = {binding: each for binding, each in self._replicas.items() if binding in in_use}
+        self._assemblies = {key: each for key, each in self._assemblies.items() if self._node.runner(*key)}
 
     def feed(self, feed: Feed, answer: Callable[[Fed], None]) -> None:
         """Queue a feed, in place of any that it repeats. One for a generation that is not here is dropped."""
         runner = cast(engine.Runner | None, self._node.runner(feed.generation, feed.segment))
         if runner is None:
             return
+        if feed.pieces > 1:
+            whole = self._assemble(feed, runner.replica, answer)
+            if whole is None:
+                return
+            feed = whole
+        self._assemblies.pop((feed.generation, feed.segment), None)
         is_idle = runner.replica not in self._queues
         queue = self._queues.setdefault(runner.replica, deque())
         for job in list(queue)[1:]:
             if (job.generation, job.segment) == (feed.generation, feed.segment):
                 queue.remove(job)
-        queue.append(_Job(feed.generation, feed.segment, take_feed(feed, runner), answer))
+        queue.append(_Job(feed.generation, feed.segment, feed.number, take_feed(feed, runner), answer))
         if is_idle:
             self._step(runner.replica)
+
+    def _assemble(self, piece: Feed, replica: engine.Replica, answer: Callable[[Fed], None]) -> Feed | None:
+        """Return the whole feed if this piece completes it. A repeat while that is applied is dropped."""
+        key = piece.generation, piece.segment
+        for job in self._queues.get(replica, ()):
+            if (job.generation, job.segment, job.number) == (*key, piece.number):
+                return None
+        outcome = self._assemblies.setdefault(key, Assembly()).add(piece)
+        if isinstance(outcome, Fed):
+            answer(outcome)
+            return None
+        return outcome
 
     def _step(self, replica: engine.Replica) -> None:
         queue = self._queues[replica]

@@ -5,19 +5,20 @@ has every state of each written row, and knows when a row of the bank ended. So 
 """
 
 import contextlib
+import hashlib
 import random
 import weakref
 from array import array
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from mmap import mmap
+from mmap import MADV_DONTNEED, MADV_NOHUGEPAGE, MAP_PRIVATE, PAGESIZE, mmap
 from typing import Protocol
 
 from tasuki.emulator.engine._native import Machine, Rows
 from tasuki.emulator.engine.direct import RowCounters
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, zeroed
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES
 from tasuki.emulator.engine.tables import RowFormat
 from tasuki.entries import Change, Kind, items
 from tasuki.errors import InputError
@@ -28,8 +29,11 @@ Exclusive = Callable[[], AbstractContextManager[object]]
 """Keeps packets out for as long as it is entered."""
 
 _CHANGES_IN_A_STEP = 500
+_LISTS_IN_A_STEP_BYTES = 1 << 20
 _ROWS_COLLECTED_IN_A_STEP = 10_000
-_ROOM_FOR_CALLS_WORDS = 1 << 23
+_ROOM_FOR_CALLS_WORDS = 1 << 30, 1 << 27, 1 << 24
+"""Addresses, and not memory. The leader lets a tenant fill far less. The others are for a strict kernel."""
+_MAP_NORESERVE = 0x4000
 # As in native/rows.c: a change is its kind, its row's rank and order, and then the row as a bank has it.
 _DELETE, _PUT, _SET_DEFAULT = range(3)
 _HEAD_WORDS = 3
@@ -74,6 +78,7 @@ class Replica:
         self._written: dict[str, Rows] = {}
         self._runners: weakref.WeakSet[_Runner] = weakref.WeakSet()
         self._collected_floor = 0
+        self._step = items.Step(_CHANGES_IN_A_STEP)
 
     @property
     def tables(self) -> tuple[str, ...]:
@@ -103,13 +108,24 @@ class Replica:
             form, changes = self._formats[space.name][1], items.decode_changes(encoded)
             pack = self._pack_row if space.kind is Kind.ROW else self._pack_default
             size_bytes = (_HEAD_WORDS + 2 * form.key.words + form.shape.data_words) * WORD_BYTES
-            for start in range(0, len(changes), _CHANGES_IN_A_STEP):
-                if start:
+            words = bytearray()
+            for count, change in enumerate(changes, 1):
+                if (packed := pack(form, change)) is not None:
+                    words += packed.to_bytes(size_bytes, "little")
+                is_step_over = self._step.is_full_after(change.value) or self._has_made_a_long_list()
+                if is_step_over or count == len(changes):
+                    with self._exclusive():
+                        self._written[space.name].apply(record.revision, bytes(words))
+                    words.clear()
+                if is_step_over:
                     yield
-                packed = (pack(form, change) for change in changes[start : start + _CHANGES_IN_A_STEP])
-                words = b"".join([each.to_bytes(size_bytes, "little") for each in packed if each is not None])
-                with self._exclusive():
-                    self._written[space.name].apply(record.revision, words)
+
+    def _has_made_a_long_list(self) -> bool:
+        """Say whether the lists made since the last yes come to a step's work. Padding can outweigh a row."""
+        if self._call_lists is None or self._call_lists.made_bytes < _LISTS_IN_A_STEP_BYTES:
+            return False
+        self._call_lists.made_bytes = 0
+        return True
 
     def publish(self) -> Iterator[None]:
         with self._exclusive():
@@ -151,22 +167,35 @@ class Replica:
         key_bits = form.key.words * WORD_BITS
         head = form.rank(priority, bounds[0]) << WORD_BITS
         match = bounds[0] | bounds[1] << key_bits
-        calls = items.calls_in(change.value) if change.value else ()
-        has_an_empty_group = form.has_selector and not calls
-        if change.value is None or not (has_an_empty_group or form.can_hold(calls)):
+        held = self._row_data(form, change.value) if change.value else None
+        if change.value is None or held is None:
             return _DELETE | head | match << _HEAD_WORDS * WORD_BITS
-        # The row of an empty group still takes its packets from the other rows, and makes them miss.
-        data = self._data(form, calls or [form.default], hit=bool(calls))
+        data, hits = held
         if form.has_counter or form.has_row_id:
             pairs = zip(form.key.fields, numbers[::2], numbers[1::2], strict=True)
             parts = [Range(a, b) if field.is_range else Masked(b, a) for field, a, b in pairs]
             number = row_id(parts, priority)
             if form.has_counter:
                 data = self.counters[form.name].take(number) | data << WORD_BITS
-            if form.has_row_id and calls:
+            if form.has_row_id and hits:
                 data = form.with_row_id(data, number)
         head |= _PUT | items.order_in(change.value) << 2 * WORD_BITS
         return head | (match | data << 2 * key_bits) << _HEAD_WORDS * WORD_BITS
+
+    def _row_data(self, form: RowFormat, value: bytes) -> tuple[int, bool] | None:
+        """Return a row's data and whether it hits, or None if this version cannot hold its calls.
+
+        Many rows may follow one group, whose list is decoded and laid out only for the first.
+        """
+        lists, name = self._call_lists if form.has_selector else None, None
+        if lists:
+            name = form.name, hashlib.sha256(items.decode_shallow(items.body_in(value)).calls).digest()
+            if data := lists.take_known(name):
+                return data, True
+        calls = items.calls_in(value)
+        if lists and not calls:  # Such a row still takes its packets from the others, and makes them miss.
+            return self._data(form, [form.default], hit=False), False
+        return (self._data(form, calls, hit=True, name=name), True) if form.can_hold(calls) else None
 
     def _pack_default(self, form: RowFormat, change: Change) -> int:
         calls = items.calls_in(change.value) if change.value else ()
@@ -175,48 +204,73 @@ class Replica:
             data = RowCounters.NO_SLOT | data << WORD_BITS
         return _SET_DEFAULT | data << (_HEAD_WORDS + 2 * form.key.words) * WORD_BITS
 
-    def _data(self, form: RowFormat, calls: Sequence[Call | None], *, hit: bool) -> int:
+    def _data(
+        self, form: RowFormat, calls: Sequence[Call | None], *, hit: bool, name: Hashable = None
+    ) -> int:
         if form.has_selector and self._call_lists:
-            return self._call_lists.take(form.call_list(calls, hit=hit)) | len(calls) << WORD_BITS
+            words = form.call_list(calls, hit=hit)
+            name = name or (len(calls), words)
+            return self._call_lists.take_known(name) or self._call_lists.add(name, words, len(calls))
         return form.call(calls[0], hit=hit)
+
+
+@dataclass(slots=True)
+class _CallList:
+    """`data` is what a row holds of it: its address, and how many calls it has."""
+
+    name: Hashable
+    data: int
+    room_words: int
+    uses: int = 1
 
 
 class _CallLists:
     """A copy of a bank with room behind it, since code fetches a selector's calls from the bank.
 
-    Equal lists are kept once. Sizes are rounded up to powers of two, so that freed room is used again.
+    Lists of one name are kept once. Sizes are rounded up to powers of two, so that freed room is used again.
     """
 
     def __init__(self, bank: Bank) -> None:
-        self.words = zeroed(1 << (bank.used_words + _ROOM_FOR_CALLS_WORDS).bit_length())
+        self.words = _addresses_for(bank.used_words)
         self.words.write(memoryview(bank.words)[: bank.used_words * WORD_BYTES])
+        self.made_bytes = 0
         self._first_address = bank.used_words
         self.clear()
 
     def clear(self) -> None:
         self._next_address = self._first_address
-        self._addresses: dict[bytes, int] = {}
-        self._lists: dict[int, bytes] = {}
-        self._uses: Counter[int] = Counter()
+        self._by_name: dict[Hashable, _CallList] = {}
+        self._by_address: dict[int, _CallList] = {}
         self._free: defaultdict[int, list[int]] = defaultdict(list)
 
-    def take(self, calls: bytes) -> int:
-        """Return the address of a list, which stays there until each `take` has had its `release`."""
-        address = self._addresses.get(calls)
-        if address is None:
-            address = self._addresses[calls] = self._allocate(_room_words(calls))
-            self._lists[address] = calls
-            self.words[address * WORD_BYTES : address * WORD_BYTES + len(calls)] = calls
-        self._uses[address] += 1
-        return address
+    def add(self, name: Hashable, words: bytes, call_count: int) -> int:
+        """Lay a list out, and return its `data`. It stays until each use has had its `release`."""
+        room_words = 1 << (len(words) // WORD_BYTES).bit_length()
+        address = self._allocate(room_words)
+        self.words[address * WORD_BYTES : address * WORD_BYTES + len(words)] = words
+        self.made_bytes += len(words)
+        added = _CallList(name, address | call_count << WORD_BITS, room_words)
+        self._by_name[name] = self._by_address[address] = added
+        return added.data
+
+    def take_known(self, name: Hashable) -> int | None:
+        """Use a list once more, if it is there, and return its `data`."""
+        if known := self._by_name.get(name):
+            known.uses += 1
+        return known.data if known else None
 
     def release(self, address: int) -> None:
-        if address in self._uses:
-            self._uses[address] -= 1
-            if not self._uses[address]:
-                calls = self._lists.pop(address)
-                del self._uses[address], self._addresses[calls]
-                self._free[_room_words(calls)].append(address)
+        if known := self._by_address.get(address):
+            known.uses -= 1
+            if not known.uses:
+                del self._by_address[address], self._by_name[known.name]
+                self._free[known.room_words].append(address)
+                self._give_back_pages(address * WORD_BYTES, (address + known.room_words) * WORD_BYTES)
+
+    def _give_back_pages(self, start: int, end: int) -> None:
+        start, end = start + -start % PAGESIZE, end - end % PAGESIZE
+        if start < end:
+            self.words.madvise(MADV_DONTNEED, start, end - start)
 
     def _allocate(self, words: int) -> int:
         if self._free[words]:
@@ -227,5 +281,13 @@ class _CallLists:
         return self._next_address - words
 
 
-def _room_words(calls: bytes) -> int:
-    return 1 << (len(calls) // WORD_BYTES).bit_length()
+def _addresses_for(used_words: int) -> mmap:
+    """Map a power of two of words, which cost nothing until they are written."""
+    for room_words in _ROOM_FOR_CALLS_WORDS:
+        with contextlib.suppress(OSError):
+            size_bytes = max(room_words, 2 << used_words.bit_length()) * WORD_BYTES
+            words = mmap(-1, size_bytes, flags=MAP_PRIVATE | _MAP_NORESERVE)
+            with contextlib.suppress(OSError):  # A kernel may be built without huge pages.
+                words.madvise(MADV_NOHUGEPAGE)
+            return words
+    raise InputError("The switch has no room for groups of actions.")

@@ -143,7 +143,7 @@ async def get_metrics(
         found = _own_metrics(server, leads=False)
     else:
         context = await access.admit(request)
-        async with server.queues.turn(context.tenant, is_read=True):
+        async with context.lasting(), server.queues.turn(context.tenant, is_read=True):
             found = await _leaders_metrics(context)
     return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 

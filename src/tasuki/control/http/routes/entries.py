@@ -1,6 +1,5 @@
 """Writing and reading a deployment's entries."""
 
-import asyncio
 import itertools
 from collections.abc import AsyncIterator, Iterator
 from typing import Annotated
@@ -14,6 +13,7 @@ from tasuki.control.entries import Reading
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
+from tasuki.control.pacing import Pace
 from tasuki.entries import (
     Code,
     DefaultAction,
@@ -31,7 +31,7 @@ from tasuki.p4.faults import unknown
 
 router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=SubmissionRoute)
 
-_ROWS_IN_A_CHUNK = 250
+_CHUNK_BYTES = 64 << 10
 _REASONS = {
     Code.ALREADY_EXISTS: "entry_exists",
     Code.NOT_FOUND: "entry_missing",
@@ -112,10 +112,13 @@ async def _as_json(reading: Reading[tuple[Schema, Iterator[Entity]]]) -> AsyncIt
     """Write a few rows at a time, so that a million neither stall the leader nor fill its memory."""
     schema, entities = reading.found
     yield b'{"version":%d,"revision":%d,"table_entries":[' % (reading.version, reading.revision)
-    separator = b""
-    while chunk := list(itertools.islice(entities, _ROWS_IN_A_CHUNK)):
-        rows = [dump_row(each, schema) for each in chunk if isinstance(each, TableEntry | DefaultAction)]
-        yield separator + msgspec.json.encode(rows)[1:-1]
-        separator = b","
-        await asyncio.sleep(0)
-    yield b"]}"
+    chunk, separator, pace = bytearray(), b"", Pace()
+    for entity in entities:
+        if isinstance(entity, TableEntry | DefaultAction):
+            chunk += separator + msgspec.json.encode(dump_row(entity, schema))
+            separator = b","
+        if len(chunk) >= _CHUNK_BYTES:
+            yield bytes(chunk)
+            chunk.clear()
+        await pace.step()
+    yield bytes(chunk + b"]}")

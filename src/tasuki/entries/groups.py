@@ -1,0 +1,51 @@
+"""How much room groups of actions take on a switch, which no table's size accounts for.
+
+A switch keeps a group as a list of calls: each member as often as its weight says, and each padded to the
+table's widest action. Rows that name one group share its list. So a few bytes can ask for gigabytes, and
+files, writes and edits are all held to the two limits here before anything is stored.
+"""
+
+from collections.abc import Mapping
+
+from tasuki import p4
+from tasuki.errors import InputError
+
+MOST_CALLS = 4096
+"""Of one row or group, counting each member as often as its weight says."""
+LARGEST_GROUP_BYTES = 1 << 20
+MOST_GROUPS_BYTES = 64 << 20
+"""Of all a deployment's groups."""
+TOO_MANY_GROUPS = f"a deployment's groups may take {MOST_GROUPS_BYTES >> 20} MiB of a switch"
+
+_WORD_BITS, _WORD_BYTES = 64, 8
+_LARGEST_NAMES_BYTES = 4 << 20
+"""The leader keeps, and lists, each member with the names of its action and parameters."""
+
+
+def call_bytes(table: p4.TableSignature) -> int:
+    """Return what one member takes: a word for its action, and whole words for each parameter."""
+    words = [sum(-(-each.bits // _WORD_BITS) or 1 for each in given) for given in table.actions.values()]
+    return _WORD_BYTES * (1 + max(words, default=0))
+
+
+def most_calls(table: p4.TableSignature) -> int:
+    """Return how many members one of a table's groups may have. Only very wide actions lower that."""
+    names = [len(action) + sum(len(each.name) for each in given) for action, given in table.actions.items()]
+    fitting = min(LARGEST_GROUP_BYTES // call_bytes(table), _LARGEST_NAMES_BYTES // max([1, *names]))
+    return max(1, min(MOST_CALLS, fitting))
+
+
+def check_groups(tables: Mapping[str, p4.TableSignature], entries: p4.Entries) -> None:
+    """Raise `InputError` if the groups that a version starts with are too large. Each row has its own."""
+    size_bytes = 0
+    for name, table in tables.items():
+        if table.has_selector:
+            sizes = [len(row.calls) for row in entries.of(name).rows if len(row.calls) > 1]
+            if max(sizes, default=0) * call_bytes(table) > LARGEST_GROUP_BYTES:
+                raise InputError(
+                    f"A row of table {name!r} has {max(sizes)} actions of {call_bytes(table)} bytes each, "
+                    f"and one group may take {LARGEST_GROUP_BYTES >> 20} MiB."
+                )
+            size_bytes += sum(sizes) * call_bytes(table)
+    if size_bytes > MOST_GROUPS_BYTES:
+        raise InputError(f"Its entries' groups take {size_bytes >> 20} MiB, and {TOO_MANY_GROUPS}.")
