@@ -1,10 +1,11 @@
 """Every packet meets one revision of its tenant's writes, and the checks notice a leader that cheats."""
 
 import math
+from array import array
 
 import pytest
 
-from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.packets import REVISIONS, PacketLoop
 from tasuki.writes import feeding
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.world import Weather
@@ -51,14 +52,13 @@ def forgets_an_old_generation_at_the_flip(patch):
 
 
 def forgets_a_buffered_packets_revision(patch):
-    honest = Batch.of.__func__
-    patch.setattr(
-        Batch,
-        "of",
-        classmethod(
-            lambda cls, packets, *rest: honest(cls, [p._replace(revision=0) for p in packets], *rest)
-        ),
-    )
+    honest = PacketLoop.readdress
+
+    def readdress(loop, records, origins, *rest):
+        forgotten = array("Q", [each % REVISIONS for each in memoryview(origins).cast("Q")])
+        return honest(loop, records, forgotten.tobytes(), *rest)
+
+    patch.setattr(PacketLoop, "readdress", readdress)
 
 
 @pytest.mark.parametrize(
