@@ -5,19 +5,20 @@ import re
 import shutil
 import subprocess
 import sys
-import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
 import tasuki
-from tasuki.cluster import Role, running_cluster
+from tasuki import api
+from tasuki.cluster import running_cluster
 from tasuki.cluster.etcd import find_etcd
 from tasuki.software import PROTOCOL, SCHEMA
 from tests.live.test_fabric_changes import pods
 from tests.support.fabrics import without
 from tests.support.streams import Stream, patient_client, running_machines
+from tests.support.waiting import eventually
 
 pytestmark = pytest.mark.timeout(400)
 
@@ -66,10 +67,9 @@ def expect_registers_whole(client, stream: Stream) -> None:
 
 
 @needs_etcd
-def test_machines_take_turns_and_only_the_hosts_of_a_restarting_rack_lose_what_they_send(tmp_path):
+def test_machines_take_turns_and_no_packet_is_lost(tmp_path):
     new = Version(tmp_path, "99.0", protocols=(PROTOCOL, PROTOCOL + 1), schema=SCHEMA + 1)
     with running_machines(pods(3), tmp_path) as (machines, client), ExitStack() as stack:
-        home = {rack: name for name, machine in machines.items() for rack in machine.processes()}
         racks = [f"pod{pod}-rack0" for pod in range(3)]
         streams = []
         for number, copies in enumerate((2, 2, 1)):
@@ -80,23 +80,20 @@ def test_machines_take_turns_and_only_the_hosts_of_a_restarting_rack_lose_what_t
                 )
             )
 
-        windows = {}
+        upgraded = set()
         for name, machine in machines.items():
-            began_s = time.time()
             assert new.run("upgrade", "--state", machine.state.path)[0] == 0
-            windows[name] = began_s, time.time()
+            upgraded.add(name)
             assert all(process.running and new.runs(process.pid) for process in machine.processes().values())
             versions = {each.name: each.version for each in client.machines()}
-            assert versions == {each: "99.0" if each in windows else tasuki.__version__ for each in machines}
+            assert versions == {each: "99.0" if each in upgraded else tasuki.__version__ for each in machines}
 
         for stream in streams:
-            expect_registers_whole(client, stream)
-            began_s, ended_s = windows[home[stream.racks[0]]]
-            assert [at_s for at_s in stream.lost_s() if not began_s < at_s < ended_s] == []
+            stream.expect_nothing_lost()
         assert [event.kind for event in client.events(audited=True)].count("upgraded") == len(machines)
 
 
-def test_one_machine_is_upgraded_and_goes_back_with_no_loss_until_its_racks_restart(tmp_path):
+def test_one_machine_is_upgraded_and_goes_back_with_no_loss(tmp_path):
     state, new, old = tmp_path / "run", Version(tmp_path, "99.0"), Version(tmp_path, "98.0")
     with (
         running_cluster(pods(2), state) as cluster,
@@ -104,32 +101,33 @@ def test_one_machine_is_upgraded_and_goes_back_with_no_loss_until_its_racks_rest
         closing(Stream(client, "across", 10, ("pod0-rack0", "pod1-rack0"))) as stream,
     ):
         cluster.stop("controller-1")
-        racks, racks_kept_s = cluster.processes(Role.ENDPOINT), time.time()
-        with new.start("upgrade", "--state", state) as upgrade:
-            while cluster.processes(Role.ENDPOINT) == racks and upgrade.poll() is None:
-                racks_kept_s = stream.sent_s[max(list(stream.counts), default=0)]
-                time.sleep(0.01)
-            assert upgrade.wait() == 0
-        assert all(at_s > racks_kept_s for at_s in stream.lost_s())
+        assert new.run("upgrade", "--state", state)[0] == 0
         assert [name for name, each in cluster.processes().items() if not each.running] == ["controller-1"]
         assert new.runs(cluster.processes()["pod0-leaf0"].pid)
 
         assert old.run("upgrade", "--state", state)[0] == 0
         assert old.runs(cluster.processes()["pod0-leaf0"].pid)
-        expect_registers_whole(client, stream)
+        stream.expect_nothing_lost()
 
 
-def test_a_racks_only_switch_restarts_too_and_its_registers_move_first(tmp_path):
+def test_a_racks_only_switch_restarts_once_the_operator_allows_drops_and_its_registers_move_first(tmp_path):
     state, new = tmp_path / "run", Version(tmp_path, "99.0")
     with (
-        running_cluster(without(pods(2), "pod0-leaf1", "pod1-leaf1"), state) as cluster,
+        running_cluster(without(pods(2), "pod1-leaf1"), state) as cluster,
         patient_client(cluster) as client,
         closing(Stream(client, "across", 10, ("pod0-rack0", "pod1-rack0"))) as stream,
     ):
-        assert new.run("upgrade", "--state", state)[0] == 0
+        code, printed = new.run("upgrade", "--state", state)
+        assert (code, "pod1-leaf0" in printed) == (3, True)
+        assert client.deployment("across").drops == {}
+
+        client.drain("leave", api.MaintenanceRequest(switches=["pod1-leaf0"], allow_drops=True))
+        eventually(lambda: not client.cluster().upgrading)
         assert all(new.runs(process.pid) for process in cluster.processes().values())
-        assert client.all_maintenance() == []
+        client.undrain("leave")
+        eventually(lambda: client.all_maintenance() == [] and not client.deployment("across").stranded)
         expect_registers_whole(client, stream)
+        eventually(lambda: client.deployment("across").drops == {"no_path": len(stream.lost_s())})
 
 
 @needs_etcd

@@ -32,6 +32,7 @@ from tasuki.wire.keyring import Keyring
 from tasuki.wire.overload import OverloadRelay
 from tasuki.wire.plain_http import checking_listeners_async
 from tasuki.wire.process_probe import ProcessProbe
+from tasuki.wire.socket_keeper import SocketKeeper
 from tasuki.wire.trains import TrainGuard
 
 if TYPE_CHECKING:
@@ -98,6 +99,7 @@ class Service:
                 )
                 stack.callback(OverloadRelay(address, self._directory).close)
                 stack.callback(TrainGuard(address).close)
+                stack.callback(SocketKeeper(address).close)
                 # They are needed most when cores are short. The fork server has started, so inherits none.
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:

@@ -24,7 +24,7 @@ _THREAD_SWITCH_INTERVAL_S = 0.0002
 # comes after 85,000 more objects. Python still spaces them out as what is alive grows.
 _COLLECTION_THRESHOLDS = (300, 0, 0)
 # A node that leaves has this long to send its last counts. Whatever it has not reported is taken for lost.
-_LAST_REPORT_S = 0.02
+_LAST_REPORT_S = 0.1
 
 
 def run_switch(
@@ -88,8 +88,7 @@ async def serving(
             boot=boot,
         )
     ) as device:
-        await device.node.start()
-        device.node.await_ports(None)
+        await device.node.start(awaits_ports=True)
         async with P4RuntimeServer(device, directory).listening():
             yield device
 

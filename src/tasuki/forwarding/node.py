@@ -198,3 +198,5 @@ class NodeReport:
     once_admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
     probed: Mapping[str, bool] = field(default_factory=dict)
     """Whether each neighbour that it is to probe answers. One of which that is not known yet is left out."""
+    has_left: bool = False
+    """It has said goodbye to its neighbours, and is about to restart. So its counts are final."""

@@ -36,6 +36,9 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
     tally = state.tallies.get(node) or Tally()
     if (report.boot, report.sequence) == (tally.boot, tally.sequence):
         return
+    if before_restart and before_restart.has_left and before_restart.boot == tally.boot != report.boot:
+        absorb(state, node, before_restart, None)
+        tally = state.tallies[node]
     if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
         for segment, arrays in tally.counters.items():
             add_to_totals(state, owner_of(segment), counters=arrays)
@@ -55,6 +58,7 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
             balances[number] = progress.balance
         if progress.admitted:
             admitted[number] = progress.admitted
+    left = state.generations.keys() & {*tally.left, *(report.generations if report.has_left else ())}
     kept = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
     state.tallies[node] = Tally(
         boot=report.boot,
@@ -67,6 +71,7 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
         deleted=tuple(name for name in report.counts if name not in kept),
         elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
         closed=tuple(sorted(closed)),
+        left=tuple(sorted(left)),
     )
 
 

@@ -140,6 +140,8 @@ def _unreported(situation: Situation, closed: Generation, source: str) -> int:
     All that they got so from a copier may have been copies, which its balance lacks too.
     """
     state = situation.state
+    if closed.number in state.tallies[source].left:
+        return 0
     reported = state.tallies[source].admitted.get(closed.number, {}).get(source, 0)
     if source in closed.routing.copiers or (situation.up(source) and not situation.holds(source, closed)):
         # It will never say more. Some of what it did report may have died on a link, and hide later packets.
@@ -165,7 +167,8 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
         witnesses[copier] = tuple(name for name in neighbours if not _left_in_order(situation, name, closed))
     most = 0
     for source, names in witnesses.items():
-        if source in silent and not silent.isdisjoint(names):
+        has_said_all = source in state.tallies and closed.number in state.tallies[source].left
+        if source in silent and not silent.isdisjoint(names) and not has_said_all:
             now, then = _elsewhere(state, closed, source), _at_last_report(state, closed, source)
             most = max(most, now.exits - then.exits)
     return most + sum(_unreported(situation, closed, copier) for copier in copiers)

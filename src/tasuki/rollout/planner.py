@@ -115,7 +115,8 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
         away_s = situation.observed.back.get(name)
         gap = f" after at least {away_s:.1f} s" if away_s else ""
         is_endpoint = name in situation.fabric.endpoints
-        loss = "What its hosts sent meanwhile was lost." if is_endpoint else "It is empty."
+        fate = "has waited for it" if before.is_restarting else "was lost"
+        loss = f"What its hosts sent meanwhile {fate}." if is_endpoint else "It is empty."
         situation.record("restarted", f"{name} has restarted{gap}. {loss}", switches=(name,))
 
 

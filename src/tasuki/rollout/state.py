@@ -325,6 +325,8 @@ class Tally:
     deleted: tuple[str, ...] = ()
     elsewhere: Mapping[int, Elsewhere] = field(default_factory=dict)
     closed: tuple[int, ...] = ()
+    left: tuple[int, ...] = ()
+    """The generations of which it gave its final counts as it left, to be restarted."""
 
 
 @dataclass(frozen=True, slots=True)

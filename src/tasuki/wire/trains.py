@@ -50,7 +50,7 @@ class Guarded:
         with contextlib.ExitStack() as on_failure:
             self._connection = on_failure.enter_context(_new_socket())
             self._connection.connect(_guard_name(machine))
-            if not _is_same_user(self._connection):
+            if not is_same_user(self._connection):
                 raise PermissionError("another user has taken the train guard's address")
             socket.send_fds(self._connection, [fallback], [sock.fileno() for sock in sockets])
             on_failure.pop_all()
@@ -99,7 +99,7 @@ class TrainGuard:
     def _accept(self) -> None:
         with contextlib.suppress(OSError):
             connection, _ = self._listener.accept()
-            if not _is_same_user(connection):
+            if not is_same_user(connection):
                 connection.close()
                 return
             self._watched[connection] = _Watched()
@@ -146,6 +146,6 @@ def _new_socket() -> socket.socket:
     return socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
 
 
-def _is_same_user(connection: socket.socket) -> bool:
+def is_same_user(connection: socket.socket) -> bool:
     credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
     return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())

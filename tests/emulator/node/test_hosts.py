@@ -1,9 +1,11 @@
 """What an endpoint does with what hosts send."""
 
+import asyncio
 import contextlib
 import select
 import socket
 from collections import Counter
+from functools import partial
 
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP, IPerror
@@ -15,6 +17,7 @@ from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
 from tasuki.forwarding.packets import record
+from tasuki.wire.socket_keeper import SocketKeeper
 from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, square, stateless
 from tests.support.hosts import needs_linux_hosts, run_isolated
@@ -118,6 +121,37 @@ def test_a_socket_passes_to_the_next_port_and_ports_beyond_the_limit_share_the_f
     assert sorted(map(socket_of, many)) == list(range(MOST_STEERED_PORTS + 1))
     for sock in intake.sockets:
         sock.close()
+
+
+async def test_what_hosts_send_between_two_processes_of_an_endpoint_waits_for_the_second():
+    addresses = directory_of(square(), one_machine=True).nodes["west"]
+    rules, ports = (SenderRule(((5, 5),), ("127.0.0.0/8",)),), range(1, MOST_STEERED_PORTS + 1)
+    start = partial(asyncio.to_thread, Intake, addresses.vxlan, addresses.process_probe, "west")
+    with contextlib.closing(SocketKeeper(addresses.process_probe)), connected_socket(str(addresses.vxlan)) as host:
+        with contextlib.closing(await start()) as first:
+            first.steer(dict.fromkeys(ports, "app"))
+            first.restrict_senders(rules)
+            host.send(datagram(5, b"before"))
+            first.bequeath()
+        host.send(datagram(5, b"between"))
+        with contextlib.closing(await start()) as second:
+            second.steer({6: "app"})
+            host.send(datagram(5, b"after"))
+            [own] = [source.socket for source in second.sources() if source.vni == 5]
+            for sent in (b"before", b"between", b"after"):
+                select.select([own], [], [], PATIENCE_S)
+                assert own.recv(64) == datagram(5, sent)
+            assert second.sender_rules == rules
+
+
+async def test_an_endpoint_that_has_left_reads_no_more(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    await rig.nodes["west"].leave()
+    rig.send(Packet(0, 0).frame())
+    await rig.nodes["east"].leave()
+    assert select.select(rig.nodes["west"]._hosts._intake.sockets, [], [], PATIENCE_S)[0]
+    assert not rig.counts()
 
 
 @pytest.fixture

@@ -102,6 +102,9 @@ class Datapath(Protocol):
         Sockets with one phase are read at the same instants. The socket `elder` is emptied first, unless -1.
         """
 
+    def stop_intake(self, socket: int, /) -> None:
+        """Never reads a socket again, and leaves in it what it holds."""
+
     def empty_intake(self, socket: int, /) -> None:
         """Reads at once all that a socket holds."""
 

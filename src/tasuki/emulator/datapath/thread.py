@@ -188,6 +188,10 @@ class PythonDatapath:
         intake = self._intakes[socket]
         intake.interval_s, intake.phase_s, intake.elder = interval_s, phase_s, elder
 
+    def stop_intake(self, socket: int, /) -> None:
+        if self._intakes.pop(socket, None):
+            self._shared.epoll.unregister(socket)
+
     def empty_intake(self, socket: int, /) -> None:
         self._intakes[socket].read(socket, _FULLEST_SOCKET_DATAGRAMS)
 

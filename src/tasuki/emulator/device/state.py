@@ -128,6 +128,7 @@ class Device:
             rejected_revision=self._rejected_revision,
             once_admitted=self.node.once_admitted(),
             probed=self.node.probed(),
+            has_left=self.node.has_left,
         )
 
     def _progress(self) -> dict[int, Progress]:

@@ -48,6 +48,7 @@ from tasuki.wire.directory import Directory, NodeAddresses
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
 _GOODBYE_POLL_S = _REST_S = 0.002
+_LONGEST_FLUSH_S = 1.0
 _LONGEST_SAMPLING_S = 15.0
 
 
@@ -73,6 +74,7 @@ class Node:
         new_datapath: NewDatapath = native_datapath,
     ) -> None:
         self.name = name
+        self.has_left = False
         self._cabling, self._directory = fabric.cabling(name), directory
         self._on_change, self._on_traffic = on_change, on_traffic
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
@@ -94,10 +96,13 @@ class Node:
         self._next_retry: asyncio.TimerHandle | None = None
         self._sampling_ends: dict[str, asyncio.TimerHandle] = {}
 
-    async def start(self) -> None:
+    async def start(self, *, awaits_ports: bool = False) -> None:
+        """An endpoint that `awaits_ports` keeps all that it reads, from the start to its first config."""
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._datapath.doorbell(), self._answer_doorbell)
         with self._locked():
+            if awaits_ports:
+                self._machine.await_ports(None)
             self._links = Links(
                 self.name,
                 self._cabling,
@@ -114,6 +119,7 @@ class Node:
                 self._hosts = Hosts(
                     self.name, self._directory, self._machine, self._datapath, self.exclusive, load
                 )
+                self._senders = self._senders_in_force = self._hosts.sender_rules
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
@@ -130,11 +136,19 @@ class Node:
                 self._hosts.close()
 
     async def leave(self) -> None:
-        """Returns once it has dealt with the last packet from each neighbour. Those keep the later ones."""
-        while True:
+        """Returns once it has dealt with the last packet from each neighbour. Those keep the later ones.
+
+        An endpoint first leaves its hosts' sockets to its successor, and sends on what it has read.
+        """
+        if self._hosts:
             with self.exclusive():
-                if self._links.say_goodbye():
-                    return
+                self._hosts.leave()
+        deadline_s = time.monotonic() + _LONGEST_FLUSH_S
+        while not self.has_left:
+            with self.exclusive():
+                if not self._machine.waiting or time.monotonic() > deadline_s:
+                    deadline_s = 0
+                    self.has_left = self._links.say_goodbye()
             await asyncio.sleep(_GOODBYE_POLL_S)
 
     @contextlib.contextmanager

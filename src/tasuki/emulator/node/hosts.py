@@ -54,7 +54,8 @@ class Hosts:
             raise NotFoundError(f"{name} has no address for hosts.")
         self._directory, self._load = directory, load
         self._machine, self._datapath, self._turn = machine, datapath, turn
-        self._intake = Intake(addresses.vxlan, addresses.process_probe)
+        self._intake = Intake(addresses.vxlan, addresses.process_probe, name)
+        self._has_left = False
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}
         self._recent: dict[Port, RecentFrames] = {}
@@ -77,6 +78,22 @@ class Hosts:
         self._notices.close()
         self._intake.close()
 
+    def leave(self) -> None:
+        """Reads no more, and leaves what hosts send from now on to this endpoint's next process."""
+        for sock in self._intake.stop_trains():
+            self._datapath.empty_intake(sock.fileno())
+        self._measured_at = time.monotonic()  # So that no trains begin again.
+        self.collect_counts()
+        for sock in self._intake.sockets:
+            self._datapath.stop_intake(sock.fileno())
+        self._has_left = True
+        self._intake.bequeath()
+
+    @property
+    def sender_rules(self) -> tuple[SenderRule, ...]:
+        """Those in force, which at first are its predecessor's."""
+        return self._intake.sender_rules
+
     def follow_ports(self) -> None:
         """To be called when generations have come or gone."""
         self.collect_counts()
@@ -90,7 +107,7 @@ class Hosts:
                 policer.limits = earlier[vni].limits
             self._set_policer(vni)
         deployments = {vni: policer.deployment for vni, policer in self._policers.items()}
-        if deployments != self._deployments:
+        if deployments != self._deployments and not self._has_left:
             for port in list(self._recent):
                 if deployments.get(port.vni) != self._deployments.get(port.vni):
                     del self._recent[port]
@@ -137,6 +154,8 @@ class Hosts:
 
     def collect_counts(self) -> None:
         """Counts what was dropped before it could enter, by the kernel or by a policer."""
+        if self._has_left:
+            return
         for deployment, reason, packets in self._intake.overflows():
             self._machine.count_outside(deployment, reason, packets)
         for vni, admitted, shed in self._datapath.take_policed():
@@ -237,7 +256,7 @@ class Hosts:
         """
         now = time.monotonic()
         for sock, vni, elder in self._intake.sources():
-            policer = None if vni is None else self._policers[vni]
+            policer = None if vni is None else self._policers.get(vni)
             pps = sum(limit.admitted_pps for limit in policer.limits) if policer else 0
             deployment = policer.deployment if policer else NO_DEPLOYMENT
             phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S

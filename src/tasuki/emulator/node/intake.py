@@ -5,13 +5,19 @@ socket by VNI. A drop is then known to be that tenant's, and one tenant's flood 
 
 A busy port gets a second socket, which takes trains whole. It is used only while the machine's train guard
 keeps it from filling: see `tasuki.wire.trains`.
+
+An endpoint that is asked to restart leaves its sockets to its successor: see `tasuki.wire.socket_keeper`.
 """
 
+import contextlib
 import socket
 import struct
+import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
+
+import msgspec
 
 from tasuki.emulator.engine import listening_socket, overflow_count
 from tasuki.emulator.node.senders import (
@@ -29,6 +35,7 @@ from tasuki.emulator.node.senders import (
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
 from tasuki.wire.directory import Address
+from tasuki.wire.socket_keeper import KEPT_FOR_S, leave_sockets, take_sockets
 from tasuki.wire.trains import (
     SMALLEST_BUFFER_BYTES,
     SO_ATTACH_REUSEPORT_CBPF,
@@ -56,6 +63,13 @@ class _Queue:
     overflowed: int = 0
 
 
+class _Bequest(msgspec.Struct, frozen=True):
+    """What a successor must know of its sockets: the fields of each queue, and the filter that they have."""
+
+    queues: list[tuple[bool, int | None, str, int]]
+    sender_rules: tuple[SenderRule, ...]
+
+
 class Source(NamedTuple):
     """A socket to read, and the VNI that is steered to it. What `elder` holds came first."""
 
@@ -67,22 +81,51 @@ class Source(NamedTuple):
 class Intake:
     """The kernel numbers the sockets as they were bound, so an unused one is kept for the next port.
 
-    `machine` is the address of the process probe. With none, no socket takes trains.
+    `machine` is the address of the process probe. With none, no socket takes trains. It starts with
+    any sockets that were left for the endpoint of this `name`.
     """
 
-    def __init__(self, address: Address, machine: Address | None = None) -> None:
-        self._address, self._machine = address, machine
+    def __init__(self, address: Address, machine: Address | None = None, name: str = "") -> None:
+        self._address, self._machine, self._name = address, machine, name
         self._queues: list[_Queue] = []
         self._sender_rules: tuple[SenderRule, ...] = ()
         self._deployments: Mapping[int, str] = {}
         self._guarded: Guarded | None = None
         self._train_vnis: set[int] = set()
-        self._add_queue(takes_trains=False)
+        self._inherited: dict[int, str] = {}
+        self._inherited_until_s = time.monotonic() + KEPT_FOR_S
+        if machine and name:
+            self._inherit(*take_sockets(machine, name))
+        if not self._queues:
+            self._add_queue(takes_trains=False)
         try:
             self._attach_program()
             self._most_ports = MOST_STEERED_PORTS
         except OSError:
             self._most_ports = 0
+
+    def _inherit(self, note: bytes, sockets: list[socket.socket]) -> None:
+        """Take over a predecessor's sockets. Each port keeps its own, so that its datagrams stay in order."""
+        if not sockets:
+            return
+        bequest = msgspec.msgpack.decode(note, type=_Bequest)
+        self._queues = [_Queue(sock, *fields) for sock, fields in zip(sockets, bequest.queues, strict=True)]
+        self._sender_rules = bequest.sender_rules
+        self._inherited = {queue.vni: queue.deployment for queue in self._queues if queue.vni is not None}
+        self._deployments = self._inherited
+
+    def stop_trains(self) -> list[socket.socket]:
+        """Returns the sockets that took trains, to be emptied."""
+        self._stop_trains()
+        return [queue.socket for queue in self._queues if queue.takes_trains]
+
+    def bequeath(self) -> None:
+        """Leaves the sockets to the next process, if a keeper takes them. Read `overflows` first."""
+        queues = [(each.takes_trains, each.vni, each.deployment, each.overflowed) for each in self._queues]
+        note = msgspec.msgpack.encode(_Bequest(queues, self._sender_rules))
+        if self._machine:
+            with contextlib.suppress(OSError):
+                leave_sockets(self._machine, self._name, note, self.sockets)
 
     def close(self) -> None:
         if self._guarded:
@@ -93,6 +136,10 @@ class Intake:
     @property
     def sockets(self) -> list[socket.socket]:
         return [queue.socket for queue in self._queues]
+
+    @property
+    def sender_rules(self) -> tuple[SenderRule, ...]:
+        return self._sender_rules
 
     @property
     def is_guarded(self) -> bool:
@@ -112,7 +159,10 @@ class Intake:
 
     def steer(self, deployments: Mapping[int, str]) -> None:
         """`deployments` is by VNI. Read `overflows` first, since a socket may change hands."""
-        self._deployments = deployments
+        # A predecessor's ports come back one by one, and keep their sockets meanwhile.
+        awaited = self._inherited.keys() - deployments if time.monotonic() < self._inherited_until_s else ()
+        self._inherited = {vni: self._inherited[vni] for vni in awaited}
+        self._deployments = deployments = {**self._inherited, **deployments}
         for queue in self._queues:
             if queue.vni is not None and queue.vni in deployments:
                 queue.deployment = deployments[queue.vni]

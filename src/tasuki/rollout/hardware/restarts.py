@@ -5,7 +5,7 @@ it, its boot is marked as ended. It stays out of service from then until another
 order cannot meet a switch that has been taken back into use.
 
 One that traffic cannot leave so, such as the host of an only copy, is put under maintenance, and its copies
-move. During an upgrade a rack's only switch may then cut that rack off, which restarts with it anyway.
+move. One that flows cannot do without, such as a rack's only switch, waits for the operator's leave to drop.
 """
 
 from dataclasses import replace
@@ -87,8 +87,6 @@ def follow_hard_cases(situation: Situation) -> None:
                 state.maintenance[RESTART] = Maintenance((switch,), False, situation.now_s)
     elif _is_over(situation, request, switches) or (gives_way and situation.in_service(request.switches[0])):
         del state.maintenance[RESTART]
-    elif all(_is_needed_only_by_its_own_racks(situation, name) for name in request.switches):
-        state.maintenance[RESTART] = replace(request, allow_drops=True)
     if state.maintenance != before.maintenance:
         intent.follow_maintenance(before, situation)
 
@@ -99,23 +97,10 @@ def _is_over(situation: Situation, request: Maintenance, due_switches: list[str]
     )
 
 
-def _is_needed_only_by_its_own_racks(situation: Situation, switch: str) -> bool:
-    """Say whether all that blocks a switch is being the only one of racks that are about to restart."""
-    racks = set()
-    for machine in situation.state.machines.values():
-        for name in machine.outdated if machine.has_turn else ():
-            if name in situation.fabric.endpoints and situation.fabric.endpoints[name].switches == (switch,):
-                racks.add(name)
-    reasons = situation.state.node(switch).blocked
-    if not reasons or switch in situation.fabric.cut_switches:
-        return False
-    return all(reason.code == "no_path" and not racks.isdisjoint(reason.subjects) for reason in reasons)
-
-
 def restart_racks(situation: Situation, machine: Machine) -> None:
     """End the boots of a few of a machine's racks that are in use, and of all that are not.
 
-    What a rack's hosts send is lost until it has new routes, and those take longer the more there are to lay.
+    What a rack's hosts send waits until it has new routes, and those take longer the more there are to lay.
     """
     state = situation.state
     in_use = {port.endpoint for release in state.releases.values() for port in release.chain.service.ports}

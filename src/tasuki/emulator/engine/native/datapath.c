@@ -398,6 +398,19 @@ static PyObject *empty_intake(Datapath *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *stop_intake(Datapath *self, PyObject *arguments) {
+    int socket;
+    PARSE("i", &socket);
+    FOR_EACH(Intake, intake, self->intakes)
+        if (intake->socket == socket && !intake->is_stopped) {
+            if (!intake->due_at)
+                watch_socket(self, EPOLL_CTL_DEL, socket, EPOLLIN, OF_INTAKE, 0, 0);
+            intake->due_at = 0;
+            intake->is_stopped = true;
+        }
+    Py_RETURN_NONE;
+}
+
 static PyObject *set_policer(Datapath *self, PyObject *arguments) {
     Policer wanted = {0};
     Bucket *new = wanted.buckets;
@@ -477,6 +490,7 @@ PyTypeObject DatapathType = {
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),
+        METHOD("stop_intake", stop_intake, METH_VARARGS),
         METHOD("empty_intake", empty_intake, METH_VARARGS),
         METHOD("set_policer", set_policer, METH_VARARGS),
         METHOD("take_policed", take_policed, METH_VARARGS),

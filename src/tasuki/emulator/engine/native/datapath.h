@@ -49,6 +49,7 @@ typedef struct {
     int socket, elder;
     double interval_s, phase_s, due_at; /* `due_at` is 0 unless it is gathering a batch. */
     double behind_since, overloaded_at;
+    bool is_stopped;
 } Intake;
 
 typedef struct {

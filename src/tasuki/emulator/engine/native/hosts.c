@@ -68,6 +68,8 @@ size_t read_hosts(Datapath *self, int socket, size_t enough) {
 
 /* Reads a socket. If batches are wanted and it had anything, it is left alone until its next instant. */
 void serve_intake(Datapath *self, Intake *intake) {
+    if (intake->is_stopped) /* Its event may be from before that. */
+        return;
     size_t count = intake->elder < 0 ? 0 : read_hosts(self, intake->elder, ENOUGH_DATAGRAMS);
     if (count < ENOUGH_DATAGRAMS)
         count += read_hosts(self, intake->socket, ENOUGH_DATAGRAMS - count);

@@ -1,0 +1,160 @@
+"""Keeps an endpoint's sockets open from one of its processes to the next.
+
+Hosts cannot be told to wait. So an endpoint that is asked to restart stops reading, and leaves its sockets
+with the *socket keeper*, in its machine's supervisor. What hosts send then queues in the kernel. The
+successor asks for the sockets before it binds any, and reads on from where the last one stopped.
+
+Each connection carries a first message, and then the sockets, a few to a message, until it is shut down.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tasuki.wire.directory import Address
+from tasuki.wire.trains import is_same_user
+
+KEPT_FOR_S = 30.0
+"""If no successor has come by then, the sockets are closed, as those of an endpoint that has died."""
+
+_ANSWER_WITHIN_S = 30.0
+_SOCKETS_IN_A_MESSAGE = 128
+_LARGEST_MESSAGE_BYTES = 1 << 17
+
+
+class _Opening(msgspec.Struct, frozen=True):
+    """With a `note` for its successor an endpoint leaves its sockets, and without one it asks for them."""
+
+    endpoint: str
+    note: bytes = b""
+
+
+@dataclass(slots=True)
+class _Parcel:
+    """What has come over one connection."""
+
+    first_message: bytes = b""
+    sockets: list[socket.socket] = field(default_factory=list)
+
+    def receive(self, connection: socket.socket) -> None:
+        """Read to the connection's end. One that does not block raises BlockingIOError until then."""
+        while True:
+            message, descriptors, _, _ = socket.recv_fds(
+                connection, _LARGEST_MESSAGE_BYTES, _SOCKETS_IN_A_MESSAGE
+            )
+            for descriptor in descriptors:
+                os.set_inheritable(descriptor, False)
+                self.sockets.append(socket.socket(fileno=descriptor))
+            if not message:
+                return
+            self.first_message = self.first_message or message
+
+    def send(self, connection: socket.socket) -> None:
+        connection.send(self.first_message)
+        for start in range(0, len(self.sockets), _SOCKETS_IN_A_MESSAGE):
+            some = self.sockets[start : start + _SOCKETS_IN_A_MESSAGE]
+            socket.send_fds(connection, [b"."], [sock.fileno() for sock in some])
+        connection.shutdown(socket.SHUT_WR)
+
+    def close(self) -> None:
+        for sock in self.sockets:
+            sock.close()
+
+
+def leave_sockets(machine: Address, endpoint: str, note: bytes, sockets: Sequence[socket.socket]) -> None:
+    """Give the keeper an endpoint's sockets. Raises OSError if there is none."""
+    with _connect(machine) as connection:
+        _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note)), list(sockets)).send(connection)
+
+
+def take_sockets(machine: Address, endpoint: str) -> tuple[bytes, list[socket.socket]]:
+    """Return the note and the sockets that an endpoint's last process left. Most often there are none."""
+    answer = _Parcel()
+    with contextlib.suppress(ConnectionError, PermissionError), _connect(machine) as connection:
+        _Parcel(msgspec.msgpack.encode(_Opening(endpoint))).send(connection)
+        answer.receive(connection)
+    return answer.first_message, answer.sockets
+
+
+class SocketKeeper:
+    """Serves on the running event loop until it is closed. `machine` is the address of its process probe."""
+
+    def __init__(self, machine: Address) -> None:
+        self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+        self._listener.bind(_keeper_name(machine))
+        self._listener.listen(socket.SOMAXCONN)
+        self._arriving: dict[socket.socket, _Parcel] = {}
+        self._kept: dict[str, tuple[_Parcel, asyncio.TimerHandle]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._listener, self._accept)
+
+    def close(self) -> None:
+        for connection, parcel in self._arriving.items():
+            self._loop.remove_reader(connection)
+            connection.close()
+            parcel.close()
+        for endpoint in list(self._kept):
+            self._forget(endpoint)
+        self._loop.remove_reader(self._listener)
+        self._listener.close()
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):
+            connection, _ = self._listener.accept()
+            if not is_same_user(connection):
+                connection.close()
+                return
+            connection.setblocking(False)
+            self._arriving[connection] = _Parcel()
+            self._loop.add_reader(connection, self._hear_all)
+
+    def _hear_all(self) -> None:
+        """Read the oldest connection first, so that no successor is answered before its sockets are in."""
+        for connection, parcel in list(self._arriving.items()):
+            try:
+                parcel.receive(connection)
+                self._serve(connection, parcel)
+            except BlockingIOError:
+                continue
+            except (OSError, msgspec.DecodeError):
+                parcel.close()
+            del self._arriving[connection]
+            self._loop.remove_reader(connection)
+            connection.close()
+
+    def _serve(self, connection: socket.socket, parcel: _Parcel) -> None:
+        opening = msgspec.msgpack.decode(parcel.first_message, type=_Opening)
+        try:
+            if not opening.note and opening.endpoint in self._kept:
+                self._kept[opening.endpoint][0].send(connection)
+        finally:
+            self._forget(opening.endpoint)
+        if opening.note:
+            expiry = self._loop.call_later(KEPT_FOR_S, self._forget, opening.endpoint)
+            self._kept[opening.endpoint] = _Parcel(opening.note, parcel.sockets), expiry
+
+    def _forget(self, endpoint: str) -> None:
+        if endpoint in self._kept:
+            parcel, expiry = self._kept.pop(endpoint)
+            expiry.cancel()
+            parcel.close()
+
+
+def _connect(machine: Address) -> socket.socket:
+    with contextlib.ExitStack() as on_failure:
+        connection = on_failure.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+        connection.connect(_keeper_name(machine))
+        connection.settimeout(_ANSWER_WITHIN_S)
+        if not is_same_user(connection):
+            raise PermissionError("another user has taken the socket keeper's address")
+        on_failure.pop_all()
+    return connection
+
+
+def _keeper_name(machine: Address) -> str:
+    return f"\0tasuki-sockets-{machine}"
