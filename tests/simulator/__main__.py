@@ -8,6 +8,7 @@ from functools import partial
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.refits import RefittingWorld
+from tests.simulator.stops import StoppingWorld
 from tests.simulator.world import World
 from tests.simulator.writes import WritingWorld
 
@@ -33,10 +34,12 @@ def main() -> None:
     )
     parser.add_argument("--paths", action="store_true", help="each packet that has a path must arrive")
     parser.add_argument("--refits", action="store_true", help="the fabric changes, and machines are upgraded")
+    parser.add_argument("--stops", action="store_true", help="the cluster is stopped, started and restored")
     args = parser.parse_args()
     world = CopyingWorld if args.copies else WritingWorld if args.writes else World
     world = ReturningWorld if args.paths else world
     world = RefittingWorld if args.refits else world
+    world = StoppingWorld if args.stops else world
     if args.replay is not None:
         return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)

@@ -27,6 +27,9 @@ class Cells:
         self.changed.add(key)
         return self.values[key]
 
+    def preset(self, values) -> None:
+        self.values = {"packets": int.from_bytes(values[0], "little")}
+
     def snapshot(self) -> bytes:
         return json.dumps(self.values, sort_keys=True).encode()
 

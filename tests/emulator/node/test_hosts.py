@@ -127,7 +127,10 @@ async def test_what_hosts_send_between_two_processes_of_an_endpoint_waits_for_th
     addresses = directory_of(square(), one_machine=True).nodes["west"]
     rules, ports = (SenderRule(((5, 5),), ("127.0.0.0/8",)),), range(1, MOST_STEERED_PORTS + 1)
     start = partial(asyncio.to_thread, Intake, addresses.vxlan, addresses.process_probe, "west")
-    with contextlib.closing(SocketKeeper(addresses.process_probe)), connected_socket(str(addresses.vxlan)) as host:
+    with (
+        contextlib.closing(SocketKeeper(addresses.process_probe)),
+        connected_socket(str(addresses.vxlan)) as host,
+    ):
         with contextlib.closing(await start()) as first:
             first.steer(dict.fromkeys(ports, "app"))
             first.restrict_senders(rules)

@@ -1,0 +1,124 @@
+"""A world in which the operator also stops, starts and restores the cluster, amid everything else.
+
+A stop must lose no packet and no register write, and every deployment must come back. A restore of a running
+cluster may lose counts and registers, so after one only versions, limits and progress are judged.
+"""
+
+from functools import partial
+
+from tasuki.control import ledger
+from tasuki.errors import UnavailableError
+from tasuki.forwarding import preset_of
+from tasuki.rollout import ReadCellsJob, State, reconciler, restoring, stopping
+from tests.simulator.control import Leader
+from tests.simulator.promises import ALL_OR_NOTHING, Promises, expect
+from tests.simulator.world import World
+
+STOPS, RESTORES = 0.03, 0.02
+"""Chances in each tick. One seed in three has restores."""
+
+
+class ReadingLeader(Leader):
+    def _solve(self, job) -> object:
+        if not isinstance(job, ReadCellsJob):
+            return super()._solve(job)
+        found = {}
+        for register, holders in job.holders.items():
+            for process in filter(None, map(self.world.wiring.processes.get, reversed(holders))):
+                if (cells := process.machine.cells(register)) and not process.paused:
+                    found[register] = preset_of({0: cells.values.get("packets", 0)})
+        return found
+
+
+class RestoredPromises(Promises):
+    was_restored = False
+
+    def check_accounts(self, state: State, **failures: bool) -> None:
+        if not self.was_restored:
+            super().check_accounts(state, **failures)
+
+
+class StoppingWorld(World):
+    leader_type = ReadingLeader
+    promises_type = RestoredPromises
+
+    def __init__(self, seed: int, *args, **options) -> None:
+        self._has_restores = seed % 3 == 0
+        self._is_stopping = False
+        self._starting: set[str] = set()
+        self._served: dict[str, int] = {}
+        super().__init__(seed, *args, **options)
+
+    def storm(self) -> None:
+        super().storm()
+        if not self._is_stopping and self.rng.random() < STOPS:
+            self._is_stopping = True
+            self.after(0.3, self._stop)  # Hosts have fallen silent, and their last packets are in flight.
+        if self._has_restores and self.rng.random() < RESTORES:
+            self._restore()
+
+    def send_packets(self) -> None:
+        """Hosts send nothing to a deployment that is not shown as serving."""
+        live = self.promises.live
+        self.promises.live = (
+            {} if self._is_stopping else {n: v for n, v in live.items() if n not in self._starting}
+        )
+        super().send_packets()
+        self.promises.live = live
+
+    def check_stored(self, state: State) -> None:
+        """Only a flip changes the version that serves, and no two deployments have a VNI."""
+        super().check_stored(state)
+        self._starting = {name for name, each in state.deployments.items() if each.is_starting}
+        for name, deployment in state.deployments.items():
+            serving = state.release(deployment.serving)
+            version = serving.version if serving else 0
+            is_kept = deployment.target is None or version >= self._served.get(name, 0)
+            expect(is_kept, ALL_OR_NOTHING, f"{name} has forgotten what served")
+            self._served[name] = version
+
+    def _stop(self) -> None:
+        """Ask each leader in turn, until one answers."""
+        leader, answers = self.leader, []
+        if leader:
+            self.note("! the operator asks for a stop")
+            leader.ask(reconciler.Stop("operator"), answers.append)
+        self.after(0.1, partial(self._await_stop, leader, answers))
+
+    def _await_stop(self, asked: Leader | None, answers: list[object]) -> None:
+        if answers and not isinstance(answers[0], Exception):
+            self.after(self.rng.uniform(0, 2), self.rng.choice([self._start, self._restart_all]))
+        elif answers and not isinstance(answers[0], UnavailableError):
+            raise answers[0]
+        elif answers or asked is None or asked is not self.leader:
+            self._stop()
+        else:
+            self.after(0.1, partial(self._await_stop, asked, answers))
+
+    def _restart_all(self) -> None:
+        self.note("! every node restarts")
+        for name in list(self.wiring.processes):
+            self.wiring.kill(name)
+            self.wiring.start(name)
+        self.after(5, self._start)
+
+    def _start(self) -> None:
+        if self.leader and not self.leader.state.is_stopped:
+            self._is_stopping = False
+            return
+        self.after(0.2, self._start)
+        if self.leader:
+            self.change(stopping.resume, "operator")
+
+    def _restore(self) -> None:
+        """Replace the store with a backup of this very moment, so that nothing acknowledged is given up."""
+        self.note("! the store is restored")
+        self._depose()
+        self.promises.was_restored = self.nodes_failed = True
+        saved = ledger.load_state(self.store.values)
+        state = restoring.restored(saved, self.fabric, after_serial=saved.serial, now_s=self.now_s)
+        misfits = restoring.misfits(state, self.fabric)
+        expect(not misfits, ALL_OR_NOTHING, f"a backup does not fit its own fabric: {misfits}")
+        self.store.epoch += 1
+        self.store.commit(self.store.epoch, ledger.changes(saved, state))
+        self.check_stored(state)
