@@ -193,6 +193,8 @@ def _with_cleared_headers(document: dict) -> dict:
 
 def run_until_quiet(folder: Path, interfaces: list[str], commands: Sequence[str] = ()) -> None:
     """It does not exit at the end of its input. It is done when its workers are up and all stay asleep."""
+    if commands and not _cli().exists():
+        pytest.skip("needs simple_switch_CLI beside simple_switch")
     wait_s = _CONTROLLER_S if commands else 0
     command = [*_ISOLATED, BINARY, f"--use-files={wait_s}", *interfaces, "program.json"]
     log = folder / "log"
@@ -213,10 +215,14 @@ def run_until_quiet(folder: Path, interfaces: list[str], commands: Sequence[str]
             switch.kill()
 
 
+def _cli() -> Path:
+    return Path(BINARY).with_name("simple_switch_CLI")
+
+
 def _control(pid: int, commands: Sequence[str], deadline_s: float) -> None:
     """Gives commands inside the switch's network, and then waits until it has begun to read its input."""
     inside = ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
-    script = f"ip link set lo up && exec /usr/bin/python3 {Path(BINARY).with_name('simple_switch_CLI')}"
+    script = f"ip link set lo up && exec /usr/bin/python3 {_cli()}"
     while True:
         time.sleep(_POLL_S)
         given = subprocess.run(
