@@ -243,8 +243,6 @@ class Promises:
     def _check_only_allowed_drops(self, name: str, lost: int, counts: Counter[str]) -> None:
         """A switch that is taken for dead before it has reported its drops has them counted twice."""
         drops = Counter({reason: packets for reason, packets in counts.items() if reason not in NOT_DROPS})
-        if name in self.may_drop:  # An endpoint that never got its port is for `_check_strays` to judge.
-            lost -= sum(p.deployment == name and p.met_an_outage and not p.had_port for p in self.packets)
         allowed = Counter(no_path=lost if name in self.may_drop else 0)
         if self.taken_for_dead:
             allowed["switch_failure"] = allowed["no_path"]
