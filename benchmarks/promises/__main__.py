@@ -2,17 +2,20 @@
 
 import argparse
 import contextlib
+import json
 import random
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
-from .cluster import Api, started_cluster
-from .faults import DEFAULT_PHASES, PHASES
+from .cluster import Api, Processes, started
+from .faults import DEFAULT_PHASES, MACHINES_PHASES, PHASES
+from .machines import HOSTS, Machines
 from .record import Recorder, read_record
 from .run import Run, Settings
 from .verdicts import report
+from .workload import read_json, with_a_quiet_rack
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -22,9 +25,10 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("workload", type=Path, nargs="?", help="a workload folder; without it, RECORD is only judged again")
     add("record", type=Path, help="a new folder, for the record and the cluster's state and logs")
-    add("--minutes", type=float, default=9.45, help="of faults and edits; a soak is just a long run")
+    add("--minutes", type=float, default=12.15, help="of faults and edits; a soak is just a long run")
     add("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
-    add("--phases", nargs="+", choices=PHASES, default=DEFAULT_PHASES, help="in turn")
+    add("--phases", nargs="+", choices=PHASES, help=f"in turn; by default {DEFAULT_PHASES}")
+    add("--machines", action="store_true", help=f"six network namespaces; by default {MACHINES_PHASES}")
     add("--pps", type=int, default=2000, help="packets a second, in all")
     add("--gap-s", type=float, default=2, help="the mean time between the workload's requests")
     add("--attach", type=Path, help="the cluster.json of a running, empty cluster; no faults are injected")
@@ -35,18 +39,21 @@ def parse_arguments() -> argparse.Namespace:
 
 def make_record(given: argparse.Namespace) -> None:
     commit = given.commit or subprocess.getoutput("git describe --always --dirty")
-    phases = ["calm"] if given.attach else given.phases
+    phases = given.phases or (MACHINES_PHASES if given.machines else DEFAULT_PHASES)
+    phases, listen = ["calm"] if given.attach else phases, HOSTS if given.machines else given.listen
     settings = Settings(
-        given.workload, given.seed, given.minutes, phases, given.pps, given.gap_s, given.listen, commit
+        given.workload, given.seed, given.minutes, phases, given.pps, given.gap_s, listen, commit
     )
     print(settings, flush=True)
     given.record.mkdir(parents=True)
-    recorder, state = Recorder(given.record), given.record / "state"
-    cluster = (
-        contextlib.nullcontext() if given.attach else started_cluster(given.workload / "fabric.json", state)
-    )
-    with cluster as processes:
-        Run(settings, Api(given.attach or state / "cluster.json"), recorder, processes).play()
+    fabric, file = read_json(given.workload / "fabric.json"), given.record / "fabric.json"
+    file.write_text(json.dumps(fabric if given.attach else with_a_quiet_rack(fabric)))
+    rig = Machines if given.machines else Processes
+    with (
+        contextlib.nullcontext() if given.attach else started(rig(file, given.record / "state")) as processes
+    ):
+        api = Api(given.attach or processes.state / "cluster.json")
+        Run(settings, api, Recorder(given.record), processes).play()
 
 
 def main() -> int:

@@ -3,6 +3,7 @@
 import itertools
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -24,10 +25,11 @@ class Writer:
     token: str = ""
     _turn: int = 0
     _acknowledged: list[tuple[Version, str, int]] = field(default_factory=list)
+    _numbered: dict[int, Version] = field(default_factory=dict)  # Those of its present life.
 
-    def edit(self) -> None:
+    def edit(self, version: Version | None = None) -> None:
         """Submits the next version in the cycle. Now and then two copies of the request race."""
-        version, key = self._upcoming(), f"{self.stream.name}-{self.rng.getrandbits(64):x}"
+        version, key = version or self._upcoming(), self._new_key()
         self._turn += 1
         body = self._body(version, self._turn)
         with ThreadPoolExecutor(2) as pool:
@@ -38,8 +40,21 @@ class Writer:
         self._note("edit" if version.fits else "misfit", first, version, key, began=began)
         if first.status in (200, 201):
             self._acknowledged.append((version, key, self._turn))
+            self._numbered[first.document["version"]] = version
             for other in others:
                 self._note("repeat", other, version, key)
+
+    def undo(self) -> bool:
+        """Restores one of the last versions, and says whether it did. It is judged as an edit to that one."""
+        earlier = [n for n in sorted(self._numbered)[-10:-1] if not self._numbered[n].is_withdrawn]
+        if not earlier:
+            return False
+        number, key = self.rng.choice(earlier), self._new_key()
+        answer = self.api.call("POST", f"{self._path}/versions/{number}/restore", key=key, token=self.token)
+        self._note("edit", answer, self._numbered[number], key, restored=number)
+        if is_done := answer.status in (200, 201):
+            self._numbered[answer.document["version"]] = self._numbered[number]
+        return is_done
 
     def repeat(self) -> None:
         """Sends an acknowledged request again, as a client that never saw the answer would."""
@@ -60,13 +75,21 @@ class Writer:
         self._note(action, self._put(body, "", query), version, "")
 
     def delete(self) -> None:
+        self._numbered.clear()
         self._note("delete", self.api.call("DELETE", self._path, token=self.token), None, "")
 
     def hold(self, stop: threading.Event) -> None:
-        """Pauses its rollouts, and submits a version that no packet may meet until they resume."""
+        """Pauses its rollouts, and submits a version that no packet may meet until they resume.
+
+        If it has a version to withdraw, it is that one, which is undone again. Some pauses are long.
+        """
         paused = self.api.call("POST", f"{self._path}/pause", token=self.token)
-        self.edit()
-        stop.wait(self.rng.uniform(1, 8))
+        withdrawn = next((version for version in self.stream.versions if version.is_withdrawn), None)
+        self.edit(withdrawn)
+        stop.wait(self.rng.uniform(1, 8) if self.rng.random() < 0.7 else self.rng.uniform(20, 40))
+        while withdrawn and self._numbered[max(self._numbered)] is withdrawn and not self.undo():
+            time.sleep(1)
+            self.edit()
         resumed = self.api.call("POST", f"{self._path}/resume", token=self.token)
         statuses = [paused.status, resumed.status]
         self.recorder.note(
@@ -74,8 +97,8 @@ class Writer:
         )
 
     def work(self, gap_s: float, stop: threading.Event) -> None:
-        actions = [self.edit] * 6 + [self.repeat, self.overreach]
-        actions += [self.delete] * 3 if self.stream.transient else [lambda: self.hold(stop)]
+        actions = [self.edit] * 6 + [self.repeat, self.overreach, self.undo, self.undo]
+        actions += [self.delete] * 3 if self.stream.transient else [lambda: self.hold(stop)] * 2
         while not stop.wait(self.rng.expovariate(1 / gap_s)):
             self.rng.choice(actions)()
 
@@ -89,7 +112,11 @@ class Writer:
         return f"/v1/deployments/{self.stream.name}"
 
     def _upcoming(self) -> Version:
-        return self.stream.versions[self._turn % len(self.stream.versions)]
+        cycle = [version for version in self.stream.versions if not version.is_withdrawn]
+        return cycle[self._turn % len(cycle)]
+
+    def _new_key(self) -> str:
+        return f"{self.stream.name}-{self.rng.getrandbits(64):x}"
 
     def _body(self, version: Version, turn: int) -> Note:
         """Demand varies by a hair, so that no edit equals the one before."""
@@ -99,7 +126,7 @@ class Writer:
     def _put(self, body: Note, key: str, query: str = "") -> Answer:
         return self.api.call("PUT", self._path + query, body, key=key, token=self.token)
 
-    def _note(self, action: str, answer: Answer, version: Version | None, key: str, **times: float) -> None:
+    def _note(self, action: str, answer: Answer, version: Version | None, key: str, **more: float) -> None:
         self.recorder.note(
             "write",
             name=self.stream.name,
@@ -109,24 +136,33 @@ class Writer:
             status=answer.status,
             doubts=answer.doubts,
             answer=answer.document,
-            **answer.times | times,
+            **answer.times | more,
         )
 
 
 def write_entries(api: Api, recorder: Recorder, depth: int, stop: threading.Event) -> None:
-    """Write n makes every step of the written program give n. The entries are read back in the end."""
+    """Write n makes every step of the written program give n. The entries are read back now and then."""
     path, value = f"/v1/deployments/{WRITTEN}/entries", 1
     while not stop.wait(0.05):
         first, *rest = probe.steps(depth, value + 1)
         body = {"modify": [first], "insert": rest, "delete": probe.steps(depth, value)[1:]}
         answer = api.call("POST", path, body, key=f"{WRITTEN}-{value}")
-        recorder.note("entry_write", status=answer.status, answer=answer.document, **answer.times)
+        recorder.note(
+            "entry_write", name=WRITTEN, status=answer.status, answer=answer.document, **answer.times
+        )
         if answer.status != 200:
             return
         value += 1
-    held, expected = api.get(path), probe.steps(depth, value)
+        if value % 10 == 0:
+            read_entries(api, recorder, WRITTEN, depth, value)
+    read_entries(api, recorder, WRITTEN, depth, value)
+
+
+def read_entries(api: Api, recorder: Recorder, name: str, depth: int, value: int) -> None:
+    held, expected = api.get(f"/v1/deployments/{name}/entries"), probe.steps(depth, value)
     are_same = len(held["table_entries"]) == depth and all(row in held["table_entries"] for row in expected)
-    recorder.note("entries", revision=held["revision"], are_the_last_written=are_same)
+    read = {"revision": held["revision"], "are_the_last_written": are_same}
+    recorder.note("entries", name=name, writes=value - 1, at=time.time(), **read)
 
 
 def admit_tenant(api: Api) -> str:
@@ -147,6 +183,7 @@ def trespass(writer: Writer, victim: Stream, stop: threading.Event) -> None:
         (writer.token, "POST", f"/v1/deployments/{victim.name}/pause", None),
         (writer.token, "PUT", f"/v1/deployments/{TENANT}.thief", own | {"ports": theirs}),
         (writer.token, "PUT", f"/v1/deployments/{TENANT}.thief", own | {"ports": outward}),
+        ("", "PUT", f"/v1/deployments/{TENANT}.thief", own | {"ports": theirs}),  # Nor may the operator.
         (writer.token, "GET", "/v1/switches", None),
         (writer.token, "GET", "/v1/tenants", None),
         ("wrong", "GET", "/v1/deployments", None),

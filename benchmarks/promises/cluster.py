@@ -64,7 +64,8 @@ class Api:
                 doubts += 1
                 self._leader = random.choice(self._addresses)
             elif status == 401 and not token:  # The secrets have been replaced.
-                self._token = read_json(self.cluster_file)["token"]
+                with contextlib.suppress(FileNotFoundError):
+                    self._token = read_json(self.cluster_file)["token"]
             elif status not in (307, 408, 429):
                 return Answer(status, document, began, asked, time.time(), doubts)
             time.sleep(0.02 if status == 307 else 0.15)
@@ -90,14 +91,40 @@ class Api:
             connection.close()
 
 
-@dataclass(frozen=True)
 class Processes:
-    """The processes of a cluster on this machine."""
+    """The processes of a cluster on this machine, and the `tasuki up` that runs them."""
 
-    state: Path
+    def __init__(self, fabric: Path, state: Path) -> None:
+        self.fabric, self.state = fabric, state
+        self._supervisors: list[subprocess.Popen] = []
+
+    @property
+    def states(self) -> list[Path]:
+        """Each machine's state folder. The first is `state`."""
+        return [self.state]
+
+    def up(self) -> None:
+        with (self.state.parent / "up.log").open("a") as log:
+            self._supervisors = [subprocess.Popen(up, stdout=log, stderr=log) for up in self._up_commands()]
+        deadline = time.time() + PATIENCE_S
+        while not all((state / "cluster.json").exists() for state in self.states):
+            if any(each.poll() is not None for each in self._supervisors) or time.time() > deadline:
+                raise TimeoutError("the cluster did not come up")
+            time.sleep(0.2)
+
+    def down(self) -> int:
+        """Make a planned stop, and return its exit code."""
+        for supervisor in self._supervisors:
+            supervisor.terminate()
+        return max((abs(supervisor.wait()) for supervisor in self._supervisors), default=0)
 
     def listed(self) -> list[Note]:
-        return read_json(self.state / "cluster.json")["processes"]
+        """Each with its machine's `state`. A machine that is stopped has none."""
+        listed = []
+        for state in self.states:
+            with contextlib.suppress(FileNotFoundError):
+                listed += [each | {"state": state} for each in read_json(state / "cluster.json")["processes"]]
+        return listed
 
     def named(self, *roles: str) -> list[str]:
         return sorted(process["name"] for process in self.listed() if process["role"] in roles)
@@ -109,15 +136,25 @@ class Processes:
                     os.kill(process["pid"], number)
 
     def start(self, names: Sequence[str], *, wipe: bool) -> None:
-        def start_one(name: str) -> None:
-            arguments = ["node", "start", name, "--state", self.state, *(["--wipe"] if wipe else [])]
-            if subprocess.call([command(), *arguments], stdout=subprocess.DEVNULL):
+        def start_one(process: Note) -> None:
+            node = [*self.command_on(process["state"]), "node"]
+            which = [process["name"], "--state", process["state"]]
+            start = [*node, "start", *which, *(["--wipe"] if wipe else [])]
+            if subprocess.call(start, stdout=subprocess.DEVNULL):
                 # An upgrade may have replaced it just as it was killed.
-                subprocess.check_call([command(), "node", "stop", name, "--state", self.state])
-                subprocess.check_call([command(), *arguments], stdout=subprocess.DEVNULL)
+                subprocess.check_call([*node, "stop", *which])
+                subprocess.check_call(start, stdout=subprocess.DEVNULL)
 
         with ThreadPoolExecutor(12) as pool:
-            list(pool.map(start_one, names))
+            list(pool.map(start_one, [process for process in self.listed() if process["name"] in names]))
+
+    def command_on(self, state: Path) -> list[object]:
+        """Return what runs `tasuki` on the machine that has this state folder."""
+        return [command()]
+
+    def _up_commands(self) -> list[list[object]]:
+        options = ["--store", "etcd", "--orchestrators", "3", "--no-restart"]
+        return [[command(), "up", self.fabric, "--state", self.state, *options]]
 
 
 def command() -> Path:
@@ -125,15 +162,9 @@ def command() -> Path:
 
 
 @contextlib.contextmanager
-def started_cluster(fabric: Path, state: Path) -> Iterator[Processes]:
-    options = ["--store", "etcd", "--orchestrators", "3", "--no-restart"]
-    with subprocess.Popen([command(), "up", fabric, "--state", state, *options]) as supervisor:
-        try:
-            deadline = time.time() + PATIENCE_S
-            while not (state / "cluster.json").exists():
-                if supervisor.poll() is not None or time.time() > deadline:
-                    raise TimeoutError("the cluster did not come up")
-                time.sleep(0.2)
-            yield Processes(state)
-        finally:
-            supervisor.terminate()
+def started(processes: Processes) -> Iterator[Processes]:
+    try:
+        processes.up()
+        yield processes
+    finally:
+        processes.down()

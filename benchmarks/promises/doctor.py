@@ -8,11 +8,12 @@ import copy
 import sys
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
 
-from .probes import MIRROR, WRITTEN
+from .probes import CONTROLLED, MIRROR, TALLY, WRITTEN
 from .record import Note, Record, read_record
 from .verdicts import PROMISES, TARGETS
 from .verdicts.evidence import Evidence
@@ -319,22 +320,145 @@ def _lose_a_copy(record: Record) -> Record:
     return replace(doctored, received=received[received["serial"] != serial])
 
 
-def _lose_while_other_racks_restart(record: Record) -> Record:
+def _lose_at_a_restarting_rack(record: Record) -> Record:
     doctored = _lose("switch", 0)(record)
     at, stream, flow = record.sent[record.received["serial"][_pulse_arrivals(record)[-1]]]
-    racks = {rack["name"] for rack in record.setup["fabric"]["endpoints"]}
-    others = racks - {Evidence(record).excuses.entrance(stream, flow)}
-    record.notes["rack_restart"] = [{"names": sorted(others), "at": at, "until": at}]
+    rack = Evidence(record).excuses.entrance(stream, flow)
+    record.notes["rack_restart"] = [{"names": [rack], "at": at, "until": at}]
     return doctored
 
 
-def _restart_a_rack_slowly(record: Record) -> Record:
-    rows = _pulse_arrivals(record)
-    packets = record.sent[record.received["serial"][rows]]
-    at, stream, flow = packets[-1]
-    rack = Evidence(record).excuses.entrance(stream, flow)
-    record.notes["rack_restart"] = [{"names": [rack], "at": at - 5, "until": at}]
-    return replace(record, received=np.delete(record.received, rows[packets["at"] > at - 5]))
+def _lose_beside_a_stop(at_s: float, until_s: float) -> Lie:
+    """The cluster was stopped from `at_s` to `until_s`, counted from when the lost packet was sent."""
+
+    def lie(record: Record) -> Record:
+        doctored = _lose("switch", 0)(record)
+        sent_at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]]
+        span = {"at": sent_at + at_s, "until": sent_at + until_s}
+        record.notes["fault"] = [{"role": "control", "how": "stop", "names": [], **span}]
+        return doctored
+
+    return lie
+
+
+def _stall_under_a_lasting_fault(record: Record) -> None:
+    _stall_a_rollout(record)
+    fault = {"role": "switch", "how": "kill", "names": ["a switch"], "at": 0, "until": np.inf}
+    record.notes["fault"] = [fault | {"is_lasting": True}]
+
+
+def _overcount_long_after_a_failure(record: Record) -> Record:
+    """One switch failed as the run began, and every packet arrived. At the end, two are blamed on it."""
+    doctored, at = _lose("switch", 0)(record), record.sent["at"][0]
+    record.notes["fault"] = [{"role": "switch", "how": "kill", "names": ["a switch"], "at": at, "until": at}]
+    for reading in record.notes["statuses"]:
+        reading["rows"].get("probe.pulse", {})["drops"] = {}
+    _pulse(record)["drops"] = {"switch_failure": 2}
+    return doctored
+
+
+def _uncount_before_a_deletion(record: Record) -> Record:
+    """Nothing of a deleted deployment's longest life arrived, and nothing was counted."""
+    rows = _arrivals_before_a_deletion(record)
+    record.notes["fault"] = []
+    for reading in record.notes["statuses"]:
+        reading["rows"].get("probe.scratch", {})["drops"] = {}
+    return replace(record, received=np.delete(record.received, rows))
+
+
+def _let_a_count_fall(record: Record) -> None:
+    record.notes["statuses"][-4]["rows"]["probe.pulse"]["drops"]["too_big"] = 1
+
+
+def _set_a_register_back(record: Record) -> None:
+    """One switch failed, and the loss was reported. But the flow's count is 1 again."""
+    _fail(record, "switch", [record.setup["fabric"]["switches"][0]["name"]], 0.5)
+    record.received["count"][_pulse_arrivals(record)[-1]] = 1
+    _pulse(record)["register_losses"] += 1
+
+
+def _misread(kind: str, **fields: object) -> Lie:
+    """Changes the last read of the tally's counter or register. No node has failed."""
+
+    def lie(record: Record) -> None:
+        [*_, last] = (read for read in record.notes[kind] if read["name"] == TALLY)
+        last.update(fields)
+        record.notes["fault"] = []
+        for reading in record.notes["statuses"]:
+            reading["rows"].get(TALLY, {})["register_losses"] = 0
+
+    return lie
+
+
+def _ledger_step(record: Record, action: str, **fields: object) -> tuple[Note, Note]:
+    """The first such step that changed the entries, with the one before it."""
+    for before, step in pairwise(record.notes["ledger"]):
+        if (fields | {"action": action}).items() <= step.items() and step["read"]["rows"] != before["read"][
+            "rows"
+        ]:
+            return before, step
+    raise NothingToDoctorError(f"no {action} changed the ledger")
+
+
+def _lose_a_write(record: Record) -> None:
+    before, step = _ledger_step(record, "write")
+    step["read"]["rows"] = before["read"]["rows"]
+
+
+def _spoil_the_ledger(action: str) -> Lie:
+    return lambda record: _first(record, "ledger", action=action)["read"].update(rows=[["rows", 9, 9]])
+
+
+def _show_a_row_from_before_a_write(record: Record) -> None:
+    for before, step in pairwise(record.notes["ledger"]):
+        if step["action"] == "write" and step["status"] == 200 and step["packets"]:
+            _, table, key, _ = step["changes"][0]
+            old = next((row[2] for row in before["read"]["rows"] if row[:2] == [table, key]), 0)
+            shown = {row[0]: row[2] for row in step["read"]["rows"] if row[1] == key} | {table: old}
+            packet = next(packet for packet in step["packets"] if packet["key"] == key)
+            arrival = {
+                "serial": packet["serial"],
+                "at": packet["at"],
+                "is_icmp": False,
+                "rows": 0,
+                "extra": 0,
+            }
+            record.notes["ledger_arrival"].append(arrival | shown)
+
+
+def _answer_a_frame(size: str, *answers: bool) -> Lie:
+    """The first frame of this size gets these answers, each ICMP or not."""
+
+    def lie(record: Record) -> None:
+        record.notes["fault"] = []
+        step = next(step for step in record.notes["ledger"] if step["packets"])
+        packet = next(packet for packet in step["packets"] if packet["size"] == size)
+        step["tenant_mtu_bytes"] += 1  # So that the breach is a new one, whatever became of the real frame.
+        others = [each for each in record.notes["ledger_arrival"] if each["serial"] != packet["serial"]]
+        record.notes["ledger_arrival"] = others + [packet | {"is_icmp": is_icmp} for is_icmp in answers]
+
+    return lie
+
+
+def _tell_a_controller(role: str, what: str, **fields: object) -> Lie:
+    def lie(record: Record) -> None:
+        at = _first(record, "controller", role="backup", what="bid")["at"] + 0.001
+        record.notes["fault"] = []
+        record.notes["controller"].append({"role": role, "what": what, "at": at, "detail": "", **fields})
+
+    return lie
+
+
+def _miss_a_controllers_write(record: Record) -> None:
+    record.received["count"][_arrivals_of(record, CONTROLLED)[-1]] = 1
+
+
+def _race(what: str, found: int) -> Lie:
+    return lambda r: r.notes["race"].append({"what": what, "began": 0, "statuses": [], "found": found})
+
+
+def _restored(record: Record) -> Note:
+    return _first(record, "restore", code=0)
 
 
 LIES: dict[str, Lie] = {
@@ -368,7 +492,21 @@ LIES: dict[str, Lie] = {
     "writes_are_whole": _show_write(0),
     "writes_are_live": _show_write(1),
     "writes_last": lambda r: _first(r, "entries").update(revision=0),
-    "racks_restart_briefly": _restart_a_rack_slowly,
+    "upgrades_lose_nothing": _lose_at_a_restarting_rack,
+    "counts_never_fall": _let_a_count_fall,
+    "overestimates_have_a_cause": _overcount_long_after_a_failure,
+    "accounts_balance": lambda r: _pulse(r).update(entered=10**9),
+    "old_writes_survive": _set_a_register_back,
+    "registers_read_true": _misread("register", cells={}),
+    "counters_keep_count": _misread("counter", packets=-(10**6), unreachable=[]),
+    "entries_follow_their_rules": _lose_a_write,
+    "packets_meet_the_entries": _show_a_row_from_before_a_write,
+    "full_frames_pass": _answer_a_frame("full", True),
+    "bytes_never_rise_unasked": lambda r: _pulse(r).update(metadata_bytes=_pulse(r)["metadata_bytes"] + 1),
+    "deletions_last": _race("deletion", 200),
+    "controllers_see_only_a_delay": _tell_a_controller("primary", "end", code="UNAVAILABLE"),
+    "backups_stay_backups": _tell_a_controller("backup", "write", code="OK"),
+    "backups_restore": lambda r: _restored(r)["versions"].update({"probe.pulse": 1}),
     "edits_resume": _slow_fail_over,
     "traffic_returns": _lose("switch", 1, 0.3),
     "copies_return": _never_rebuild,
@@ -396,13 +534,44 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_after_a_pause("endpoint"),
     ],
     "one_failure_costs_a_second": [_lose_while_reprogramming],
-    "changes_lose_nothing": [_lose_before_a_deletion, _lose_a_copy, _lose_while_other_racks_restart],
-    "writes_are_live": [_show_write(10**9)],
+    "changes_lose_nothing": [
+        _lose_before_a_deletion,
+        _lose_a_copy,
+        _lose_beside_a_stop(0.2, 1),
+        _lose_beside_a_stop(-12, -11),
+    ],
+    "writes_are_live": [_show_write(10**9), _miss_a_controllers_write],
+    "writes_last": [lambda r: _first(r, "entries", name=CONTROLLED).update(are_the_last_written=False)],
+    "rollouts_end": [_stall_under_a_lasting_fault],
+    "overestimates_have_a_cause": [_blame_a_failure_that_never_was],
+    "accounts_balance": [lambda r: _pulse(r).update(delivered=10**9)],
+    "registers_read_true": [
+        _misread("register", cells={"0": 10**9}),
+        _misread("register", owner=None, cells={}),
+    ],
+    "counters_keep_count": [_misread("counter", packets=10**9)],
+    "entries_follow_their_rules": [
+        _spoil_the_ledger("undo"),
+        _spoil_the_ledger("plan"),
+        lambda r: _first(r, "ledger", action="edit")["answer"].update(discarded_writes=7),
+        lambda r: _first(r, "ledger", action="repeat").update(status=422),
+    ],
+    "full_frames_pass": [
+        _answer_a_frame("full"),
+        _answer_a_frame("grown"),
+        _answer_a_frame("oversize", False),
+    ],
+    "deletions_last": [_race("repeat", 404)],
+    "backups_stay_backups": [_tell_a_controller("backup", "told", is_primary=True)],
+    "backups_restore": [
+        lambda r: _restored(r)["values"][WRITTEN].append(1),
+        lambda r: _restored(r).update(arrivals=_restored(r)["arrivals"][1:]),
+    ],
     "registers_keep_count": [_miscount_before_a_deletion],
     "one_version_each": [_serve_a_held_version],
     "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],
     "budget_holds": [lambda r: _pulse(r).update(metadata_bytes=999)],
-    "drops_are_counted": [_blame_a_failure_that_never_was],
+    "drops_are_counted": [_uncount_before_a_deletion],
     "counts_keep_up": [_delay_and_freeze_counts, _freeze_counts_while_racks_deliver],
     "buffering_ends": [_delay_under_a_leader],
 }

@@ -12,7 +12,9 @@ from dataclasses import dataclass
 
 from . import operations
 from .cluster import Api, Processes
+from .machines import CONTROL_MACHINES, NODE_MACHINES
 from .record import Recorder
+from .workload import QUIET_RACK
 
 PHASES = {
     "calm": (),
@@ -25,9 +27,16 @@ PHASES = {
     "nodes": ("nodes", "drains"),
     "operations": ("operations", "drains"),
     "refits": ("refits", "control", "nodes"),
+    "stops": ("stops",),
+    "lasting": ("lasting", "drains"),
     "mass": ("mass",),
+    "control-cuts": ("control-cuts", "drains"),
+    "cuts": ("cuts",),
 }
 DEFAULT_PHASES = ["control", "switches", "together", "leaderless", "returning", "refits", "operations"]
+DEFAULT_PHASES += ["stops", "lasting"]
+MACHINES_PHASES = ["control-cuts", "cuts"]
+LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything waits for a silent node.
 DRAIN_WITHIN_S = 60
 MOST_AT_ONCE = 80
 
@@ -49,7 +58,7 @@ class Saboteur:
             if stop.wait(self.rng.uniform(1, 4)):
                 return
             fault()
-            if lane in ("mass", "operations"):
+            if lane in ("mass", "operations", "lasting"):
                 return
 
     def _lanes(self) -> dict[str, list[Callable[[], None]]]:
@@ -86,9 +95,24 @@ class Saboteur:
             "refits": [self._refit],
             "drains": [self._drain],
             "mass": [self._mass],
+            "stops": [self._stop, self._halt, self._stop_with_a_rack_out],
+            "lasting": [self._lasting],
+            "control-cuts": [
+                lambda: self._cut_leader(CONTROL_MACHINES + NODE_MACHINES, resets=False),
+                lambda: self._cut_leader(CONTROL_MACHINES + NODE_MACHINES, resets=True),
+                lambda: self._cut_leader(CONTROL_MACHINES, resets=False),
+                lambda: self._cut_leader(NODE_MACHINES, resets=False),
+                lambda: self._cut_control_from_nodes(resets=False),
+                lambda: self._cut_control_from_nodes(resets=True),
+            ],
+            "cuts": [
+                lambda: self._cut_nodes(CONTROL_MACHINES + NODE_MACHINES, resets=False),
+                lambda: self._cut_nodes(CONTROL_MACHINES + NODE_MACHINES, resets=True),
+                lambda: self._cut_nodes(NODE_MACHINES, resets=False),
+            ],
         }
 
-    def _fail(self, role: str, how: str, names: list[str], hold_s: float) -> None:
+    def _fail(self, role: str, how: str, names: list[str], hold_s: float, **more: bool) -> None:
         at = time.time()
         self.processes.signal(names, signal.SIGSTOP if how == "pause" else signal.SIGKILL)
         struck = time.time()
@@ -100,7 +124,7 @@ class Saboteur:
                 self.processes.start(names, wipe=how == "wipe")
         finally:
             self.recorder.note(
-                "fault", role=role, how=how, names=names, at=at, struck=struck, until=time.time()
+                "fault", role=role, how=how, names=names, at=at, struck=struck, until=time.time(), **more
             )
 
     def _one(self, role: str, how: str) -> None:
@@ -125,7 +149,7 @@ class Saboteur:
     def _pauses_with_no_leader(self, hold_s: float) -> None:
         """While every orchestrator is dead, a rack's switches and then its endpoint pause, in turn."""
         endpoint = self.rng.choice(self._routes()["ports"])["endpoint"]
-        switches = self.api.get(f"/v1/endpoints/{endpoint}")["switches"]
+        switches = self._uplinks(endpoint)
         with ThreadPoolExecutor(1) as pool:
             outage = pool.submit(self._fail, "control", "kill", self.processes.named("orchestrator"), hold_s)
             for switch in self.rng.sample(switches, len(switches)):
@@ -138,7 +162,7 @@ class Saboteur:
     def _return_to_no_leader(self, role: str) -> None:
         """A rack, or all its switches, is paused while routes are laid, and wakes with no leader."""
         endpoint = self.rng.choice(self._routes()["ports"])["endpoint"]
-        names = [endpoint] if role == "endpoint" else self.api.get(f"/v1/endpoints/{endpoint}")["switches"]
+        names = [endpoint] if role == "endpoint" else self._uplinks(endpoint)
         led_s = self.rng.uniform(1, 8)
         with ThreadPoolExecutor(1) as pool:
             pause = pool.submit(self._fail, role, "pause", names, led_s + 1)
@@ -157,6 +181,60 @@ class Saboteur:
         self._refit()
         operations.upgrade(self.processes, self.recorder)
 
+    def _stop(self) -> None:
+        operations.stop_and_start(self.api, self.processes, self.recorder)
+        time.sleep(20)
+
+    def _halt(self) -> None:
+        operations.halt_and_resume(self.api, self.recorder, self.rng.uniform(2, 10))
+        time.sleep(15)
+
+    def _stop_with_a_rack_out(self) -> None:
+        """The quiet rack is cut off by a drain, which must cost the other racks nothing."""
+        with self._drained(self._uplinks(QUIET_RACK), allow_drops=True):
+            self._stop()
+
+    def _lasting(self) -> None:
+        """Two faults outlast every wait: one of a host, and one of the quiet rack. All else must go on."""
+        how, leaves = self.rng.choice(["kill", "pause"]), self._uplinks(QUIET_RACK)
+        with (
+            ThreadPoolExecutor(2) as pool,
+            self._claim(sorted(self._hosts()), 1) as hosts,
+            self._claim(leaves, len(leaves)) as leaves,
+        ):
+            rack = [QUIET_RACK, *leaves[:1]] if how == "kill" else [QUIET_RACK]
+            faults = [("endpoint", how, rack), ("switch", self.rng.choice(["kill", "pause"]), hosts)]
+            list(pool.map(lambda fault: self._fail(*fault, LASTING_S, is_lasting=True), faults))
+
+    def _cut_leader(self, others: tuple[str, ...], *, resets: bool) -> None:
+        machine = self.processes.machine_of(self.api.get("/v1/cluster")["leader"])
+        self._cut(machine, others, resets, role="control", how="cut", names=[machine])
+
+    def _cut_control_from_nodes(self, *, resets: bool) -> None:
+        """A machine's nodes keep their links, so this excuses no loss."""
+        machine = self.rng.choice(NODE_MACHINES)
+        self._cut(machine, CONTROL_MACHINES, resets, role="control", how="cut", names=[machine])
+
+    def _cut_nodes(self, others: tuple[str, ...], *, resets: bool) -> None:
+        """The nodes run on, and are judged as if they were paused."""
+        machine = self.rng.choice(NODE_MACHINES)
+        self._cut(
+            machine, others, resets, role="machine", how="pause", names=self.processes.nodes_on(machine)
+        )
+        time.sleep(15)
+
+    def _cut(self, machine: str, others: tuple[str, ...], resets: bool, **fault: object) -> None:
+        at = time.time()
+        self.processes.cut(machine, others, resets=resets)
+        struck = time.time()
+        time.sleep(self.rng.uniform(3, 20))
+        self.processes.heal()
+        cut = {"machine": machine, "from": others, "resets": resets}
+        self.recorder.note("fault", cut=cut, at=at, struck=struck, until=time.time(), **fault)
+
+    def _uplinks(self, endpoint: str) -> list[str]:
+        return self.api.get(f"/v1/endpoints/{endpoint}")["switches"]
+
     def _switches(self, how: str, count: int, hold_s: float) -> None:
         busy = sorted(
             {name for route in self._routes()["routes"] if route["share"] for name in route["path"]}
@@ -174,20 +252,28 @@ class Saboteur:
 
     def _drain(self) -> None:
         """Powers off whatever is said to be drained, the moment that it is said."""
-        path = f"/v1/maintenance/check-{self.rng.getrandbits(32):x}"
         pool = sorted(self._hosts() | set(self.rng.sample(self.processes.named("switch"), self._many())))
-        with self._claim(pool, self.rng.randint(1, min(12, self._many()))) as names:
-            put = self.api.call("PUT", path, {"switches": names})
-            while (seen := self.api.call("GET", path)).document.get("state") == "draining":
-                if time.time() > put.ended + DRAIN_WITHIN_S:
-                    break
-                time.sleep(0.1)
-            self._fail("drained", "wipe", seen.document.get("drained", []), 2)
-            gone = self.api.call("DELETE", path)
-            times = {"at": put.began, "ready": seen.ended, "until": gone.ended}
-            state = seen.document.get("state")
-            self.recorder.note("drain", names=names, statuses=[put.status, seen.status], state=state, **times)
+        with (
+            self._claim(pool, self.rng.randint(1, min(12, self._many()))) as names,
+            self._drained(names, allow_drops=False) as drained,
+        ):
+            self._fail("drained", "wipe", drained, 2)
         time.sleep(4)
+
+    @contextlib.contextmanager
+    def _drained(self, names: list[str], *, allow_drops: bool) -> Iterator[list[str]]:
+        """Yields those that are said to be drained, once the drain has ended or its time is up."""
+        path = f"/v1/maintenance/check-{self.rng.getrandbits(32):x}"
+        put = self.api.call("PUT", path, {"switches": names, "allow_drops": allow_drops})
+        while (seen := self.api.call("GET", path)).document.get("state") == "draining":
+            if time.time() > put.ended + DRAIN_WITHIN_S:
+                break
+            time.sleep(0.1)
+        yield seen.document.get("drained", [])
+        gone = self.api.call("DELETE", path)
+        times = {"at": put.began, "ready": seen.ended, "until": gone.ended}
+        answers = {"statuses": [put.status, seen.status], "state": seen.document.get("state")}
+        self.recorder.note("drain", names=names, allow_drops=allow_drops, **answers | times)
 
     def _many(self) -> int:
         return max(1, min(MOST_AT_ONCE, len(self.processes.named("switch")) // 15))

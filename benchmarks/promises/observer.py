@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Api, Processes
+from .probes import IDLE, TALLY
+from .programs import COUNTER, REGISTER
 from .record import Note, Recorder
 from .traffic import MAGIC, MARK
 
@@ -60,6 +62,20 @@ class Observer:
             if data[-MARK.size :].startswith(MAGIC):
                 lengths.add((*MARK.unpack(data[-MARK.size :])[1:3], len(data)))
         self.recorder.note("capture", link=[node, neighbour], lengths=sorted(lengths), **answer.times)
+
+    def arrays(self) -> None:
+        """The counter and the register of each deployment that tallies its packets."""
+        for name in (TALLY, IDLE):
+            answer = self.api.call("GET", f"/v1/deployments/{name}/counters")
+            if answer.status == 200:
+                packets = sum(cell["packets"] for cell in answer.document["arrays"].get(COUNTER, ()))
+                said = {key: value for key, value in answer.document.items() if key != "arrays"}
+                self.recorder.note("counter", name=name, packets=packets, **said | answer.times)
+            answer = self.api.call("GET", f"/v1/deployments/{name}/registers")
+            if answer.status == 200:
+                found = next((array for array in answer.document if array["name"] == REGISTER), {})
+                read = {"owner": found.get("owner"), "cells": found.get("cells", {})}
+                self.recorder.note("register", name=name, **read | answer.times)
 
     def footprint(self, processes: Processes) -> None:
         """Each role's proportional memory, children included, and the room that the store takes on disk."""

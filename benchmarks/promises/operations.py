@@ -1,6 +1,6 @@
-"""What an operator does to a running cluster: change its fabric, upgrade it, and replace its secrets.
+"""What an operator does to a running cluster: change its fabric, upgrade it, stop it, replace its secrets.
 
-None of them is a fault, so they excuse no loss, but for what a rack's own hosts send while it restarts.
+None of them is a fault, so they excuse no loss, but for what is sent to a cluster that is stopped.
 """
 
 import copy
@@ -90,6 +90,37 @@ def _note_restart(recorder: Recorder, process: Note, at: float) -> None:
         recorder.note("rack_restart", **span)
     elif process["role"] in ("orchestrator", "store"):
         recorder.note("fault", role="control", how="upgrade", struck=at, **span)
+
+
+def stop_and_start(api: Api, processes: Processes, recorder: Recorder) -> None:
+    """Stops `tasuki up` as a service manager would, and runs it again on the same folder."""
+
+    def identity() -> list[object]:
+        cluster = read_json(api.cluster_file)
+        return [cluster["api"], cluster["token"], [rack["vxlan"] for rack in api.get("/v1/endpoints")]]
+
+    before, listed, at = identity(), processes.listed(), time.time()
+    code = processes.down()
+    left = [each["name"] for each in listed if each["running"] and Path(f"/proc/{each['pid']}").exists()]
+    processes.up()
+    until = time.time()
+    flaws = [f"it exited with {code}"] * bool(code) + [f"it left {left} running"] * bool(left)
+    flaws += ["its addresses or its token changed"] * (identity() != before)
+    _note_stop(recorder, flaws, at, until)
+
+
+def halt_and_resume(api: Api, recorder: Recorder, halted_s: float) -> None:
+    """`tasuki cluster stop`, and `start`. No process ends, and clients go on with their requests."""
+    state, at = api.cluster_file.parent, time.time()
+    codes = [subprocess.call([command(), "cluster", "stop", "--state", state], stdout=subprocess.DEVNULL)]
+    time.sleep(halted_s)
+    codes += [subprocess.call([command(), "cluster", "start", "--state", state], stdout=subprocess.DEVNULL)]
+    _note_stop(recorder, [f"they exited with {codes}"] * any(codes), at, time.time())
+
+
+def _note_stop(recorder: Recorder, flaws: list[str], at: float, until: float) -> None:
+    recorder.note("fault", role="control", how="stop", names=[], at=at, struck=at, until=until)
+    recorder.note("operation", what="stop", names=[], flaws=flaws, at=at, until=until)
 
 
 def rotate(api: Api, recorder: Recorder, state: Path) -> None:

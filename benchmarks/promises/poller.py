@@ -19,6 +19,7 @@ from .traffic import beside
 
 STATUSES_EVERY_S, COPIES_EVERY_S = 0.3, 0.08
 STATUS_KEYS = ("version", "live_version", "metadata_bytes", "drops", "register_losses", "waiting_for")
+STATUS_KEYS += ("entered", "replicated", "delivered")
 AHEAD_BY = 15
 
 

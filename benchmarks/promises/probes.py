@@ -1,17 +1,23 @@
-"""Two deployments that join every workload: one whose entries are written to, and one that makes copies.
+"""The deployments that join every workload.
+
+Two have their entries written to, over HTTP and over P4Runtime. One makes copies. Two count their packets in
+a register and a counter, and one of those is mostly idle.
 
 They are streams like any other, so every check of packets and requests holds them too.
 """
 
 import struct
+from dataclasses import replace
 from pathlib import Path
 
 from benchmarks.writes import probe
 
+from . import programs
 from .record import Note
-from .workload import MARK_BYTES, Stream, Version, read_json
+from .workload import MARK_BYTES, QUIET_RACK, Stream, Version, read_json
 
-WRITTEN, MIRROR = "check-written", "check-mirror"
+WRITTEN, CONTROLLED, MIRROR = "check-written", "check-controlled", "check-mirror"
+TALLY, IDLE = "check-tally", "check-idle"
 FIRST_VNI = 15_000_000
 FLOWS = 64
 STEPS_AT = 22  # Where the written program puts the number of the write that a packet met.
@@ -25,8 +31,16 @@ _PAYLOAD = bytes(24 + MARK_BYTES)
 
 
 def probe_streams(fabric: Note) -> list[Stream]:
-    racks = [endpoint["name"] for endpoint in fabric["endpoints"]]
-    return [_written(racks, depth_of(fabric)), _mirror(racks)]
+    racks = [endpoint["name"] for endpoint in fabric["endpoints"] if endpoint["name"] != QUIET_RACK]
+    quiet = [endpoint["name"] for endpoint in fabric["endpoints"] if endpoint["name"] == QUIET_RACK]
+    depth = depth_of(fabric)
+    return [
+        _written(WRITTEN, [racks[0], racks[-1]], FIRST_VNI, depth),
+        _mirror(racks),
+        _written(CONTROLLED, [racks[-2], racks[1]], FIRST_VNI + 20, depth),
+        _tally(TALLY, [racks[-1], racks[0], *quiet], FIRST_VNI + 30, depth),
+        replace(_tally(IDLE, [racks[1], racks[-1]], FIRST_VNI + 40, depth), is_idle=True),
+    ]
 
 
 def depth_of(fabric: Note) -> int:
@@ -34,28 +48,49 @@ def depth_of(fabric: Note) -> int:
     return max(model["stages"] for model in fabric["models"].values()) + 2
 
 
-def _document(name: str, racks: list[str], first_vni: int, demand: list[Note]) -> Note:
+def document_of(name: str, racks: list[str], first_vni: int, demand: list[Note]) -> Note:
     ports = [{"port": n, "endpoint": rack, "vni": first_vni + n} for n, rack in enumerate(racks, 1)]
     return {"name": name, "ports": ports, "demand": [d | {"pps": 2000, "packet_bytes": 128} for d in demand]}
 
 
-def _written(racks: list[str], depth: int) -> Stream:
-    document = _document(WRITTEN, [racks[0], racks[-1]], FIRST_VNI, [{"from": 1, "to": 2}])
+def _tally(name: str, racks: list[str], first_vni: int, depth: int) -> Stream:
+    """Its edits change the segment with the register, or that with the counter, or resize the register."""
+    document = document_of(name, racks, first_vni, [{"from": 1, "to": 2}])
+    frames = [programs.frame(key).hex() for key in range(FLOWS // 2)]
+    packets = [{"port": 1, "in": frame, "out_port": 2, "out": frame} for frame in frames]
+    vectors = {"packets": packets, "counter_at": programs.COUNT_AT}
+    shapes = {
+        "plain": programs.Shape(depth),
+        "first": programs.Shape(depth, first_size=32),
+        "last": programs.Shape(depth, first_size=32, last_size=32),
+        "resized": programs.Shape(depth, register_cells=2 * programs.CELLS),
+    }
+    versions = []
+    for label, shape in shapes.items():
+        version = Version(
+            Path(f"{name}-{label}"), document | {"program": programs.program(shape)}, vectors, True
+        )
+        versions.append(replace(version, is_withdrawn=label == "resized"))
+    return Stream(name, tuple(versions))
+
+
+def _written(name: str, racks: list[str], first_vni: int, depth: int) -> Stream:
+    document = document_of(name, racks, first_vni, [{"from": 1, "to": 2}])
     document |= {"entries": {"table_entries": probe.steps(depth, 1)}, "keep_entries": True}
     frames = [(bytes([flow]) * 14 + bytes(12) + _PAYLOAD).hex() for flow in range(FLOWS)]
     packets = [{"port": 1, "in": frame, "out_port": 2, "out": frame} for frame in frames]
     vectors = {"packets": packets, "counter_at": STEPS_AT}
     versions = [
-        Version(Path(f"{WRITTEN}-{size}"), document | {"program": probe.program(depth, size)}, vectors, True)
+        Version(Path(f"{name}-{size}"), document | {"program": probe.program(depth, size)}, vectors, True)
         for size in TABLE_SIZES
     ]
-    return Stream(WRITTEN, tuple(versions), is_written=True)
+    return Stream(name, tuple(versions), is_written=True)
 
 
 def _mirror(racks: list[str]) -> Stream:
     """Every packet leaves twice: first by port 2, and second by port 1 or 3."""
     demand = [{"from": 1, "to": 2, "fan_out": 2}, {"from": 3, "to": 1, "fan_out": 2}]
-    document = _document(MIRROR, [racks[1], racks[len(racks) // 2], racks[-2]], FIRST_VNI + 10, demand)
+    document = document_of(MIRROR, [racks[1], racks[len(racks) // 2], racks[-2]], FIRST_VNI + 10, demand)
     document["entries"] = read_json(_PROGRAMS / "mirror.entries.json")
     vectors = {"packets": [packet for flow in range(FLOWS // 2) for packet in _mirrored_packets(flow)]}
     versions = []

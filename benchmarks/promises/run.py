@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import socket
 import threading
 import time
 import traceback
@@ -12,10 +13,12 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
 
-from . import traffic
+from . import backups, traffic
 from .clients import Writer, admit_tenant, trespass, write_entries
 from .cluster import PATIENCE_S, Api, Processes
+from .controller import Controllers
 from .faults import PHASES, Saboteur
+from .ledger import Ledger, race_deletions
 from .observer import Observer
 from .poller import Poller, polling
 from .probes import depth_of, probe_streams
@@ -48,7 +51,7 @@ class Run:
 
     @cached_property
     def _fabric(self) -> Note:
-        return read_json(self.settings.workload / "fabric.json")
+        return read_json(self.recorder.folder / "fabric.json")
 
     def play(self) -> None:
         streams = read_streams(self.settings.workload, probe_streams(self._fabric))
@@ -61,18 +64,19 @@ class Run:
         writers = self._writers(streams, "{}:{}".format(*receiver.getsockname()))
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(Writer.edit, writers))
+        ledger = Ledger(self.api, self.recorder, self._fabric, self.settings.listen, self._rng("ledger"))
+        ledger.open()
         if not self._settle(poller):
             raise TimeoutError("the first versions did not go live")
         vxlan = {row["name"]: row["vxlan"] for row in self.api.get("/v1/endpoints")}
         flows = traffic.flows_of(streams, vxlan)
         with (
-            receiver,
             traffic.receiving(receiver, streams, folder),
             polling(self.api, self.recorder, names),
             self._jobs(self._watches(observer)),
         ):
-            with traffic.sending(flows, self.settings.pps, self.settings.seed, folder):
-                with self._jobs(self._clients(writers)):
+            with traffic.sending(streams, flows, self.settings.pps, self.settings.seed, folder):
+                with self._jobs([*self._clients(writers), ledger.work]):
                     self._phases()
                 self._settle(poller)
                 time.sleep(3)
@@ -80,7 +84,16 @@ class Run:
             poller.statuses()
             drops, overflowed = self.api.get("/v1/drops"), traffic.overflowed(receiver)
         observer.events()
+        with receiver:
+            self._restore(receiver, streams, flows)
         self.recorder.note("end", at=time.time(), drops=drops, overflowed=overflowed)
+
+    def _restore(self, receiver: socket.socket, streams: list[Stream], flows: list[traffic.Flow]) -> None:
+        """It comes after every other reading, since it takes acknowledged changes back."""
+        if self.processes and (restored := backups.restore(self.api, self.recorder, self.processes.state)):
+            tried = [flow[:2] for flow in flows]
+            arrivals = backups.try_flows(receiver, streams, flows)
+            self.recorder.note("restore", tried=tried, arrivals=arrivals, **restored)
 
     def _note_setup(self, streams: list[Stream]) -> None:
         self.recorder.note(
@@ -105,16 +118,22 @@ class Run:
 
     def _clients(self, writers: list[Writer]) -> list[Job]:
         *others, pulse, scratch = writers
+        backing_up = []
+        if self.processes:
+            backing_up = [partial(_every, 25, partial(backups.back_up, self.recorder, self.processes.state))]
         return [
+            *backing_up,
             *(partial(writer.work, self.settings.gap_s * len(others)) for writer in others),
             pulse.pulse,
             partial(scratch.work, 4),
             partial(trespass, scratch, others[0].stream),
             partial(write_entries, self.api, self.recorder, depth_of(self._fabric)),
+            Controllers(self.api, self.recorder, depth_of(self._fabric)).work,
+            partial(race_deletions, self.api, self.recorder, self._fabric, self._rng("races")),
         ]
 
     def _watches(self, observer: Observer) -> list[Job]:
-        periods_s = {observer.events: 2, observer.switches: 3, observer.capture: 2}
+        periods_s = {observer.events: 2, observer.switches: 3, observer.capture: 2, observer.arrays: 1}
         if self.processes:
             periods_s[partial(observer.footprint, self.processes)] = 20
         return [partial(_every, period_s, read) for read, period_s in periods_s.items()]

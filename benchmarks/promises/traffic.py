@@ -18,6 +18,7 @@ MAGIC = b"oath"
 STRANGER = 2**63  # The serial of a datagram that bears no mark.
 VXLAN_BYTES = 8
 SO_RCVBUFFORCE = 33
+IDLE_S, BURST_S = 38, 2  # An idle stream's packets come in bursts.
 
 Flow = tuple[int, int, int, bytes, tuple[str, int]]  # stream, flow, fan-out, datagram less its mark, address
 
@@ -37,28 +38,42 @@ def overflowed(receiver: socket.socket) -> int:
     return sum(int(row[-1]) for row in rows if row[1].endswith(f":{receiver.getsockname()[1]:04X}"))
 
 
+def address_of(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    return host, int(port)
+
+
+def vxlan_header(vni: int) -> bytes:
+    return b"\x08\0\0\0" + vni.to_bytes(3) + b"\0"
+
+
 def flows_of(streams: list[Stream], vxlan: dict[str, str]) -> list[Flow]:
     flows = []
     for index, stream in enumerate(streams):
         for flow in stream.steady_flows():
             endpoint, vni = stream.versions[0].entrance(flow)
-            host, _, port = vxlan[endpoint].rpartition(":")
             frame = bytes.fromhex(stream.versions[0].vectors["packets"][flow]["in"])
-            header = b"\x08\0\0\0" + vni.to_bytes(3) + b"\0"
-            flows.append((index, flow, stream.fan_out, header + frame[:-MARK_BYTES], (host, int(port))))
+            datagram = vxlan_header(vni) + frame[:-MARK_BYTES]
+            flows.append((index, flow, stream.fan_out, datagram, address_of(vxlan[endpoint])))
     return flows
 
 
-def _send(flows: list[Flow], pps: int, seed: int, file: Path, stop: Event) -> None:
+def _send(flows: list[Flow], idle_streams: set[int], pps: int, seed: int, file: Path, stop: Event) -> None:
     """A tenth of the flows are busy, since only packets close together can overtake each other."""
     rng = random.Random(seed)
-    weights = list(itertools.accumulate(20 if rng.random() < 0.1 else 1 for _ in flows))
-    serial, due = 0, time.time()
+    shares = [20 if rng.random() < 0.1 else 1 for _ in flows]
+    in_a_burst = list(itertools.accumulate(shares))
+    otherwise = list(
+        itertools.accumulate(s * (f[0] not in idle_streams) for s, f in zip(shares, flows, strict=True))
+    )
+    serial, began = 0, time.time()
+    due = began
     with socket.socket(type=socket.SOCK_DGRAM) as sender, file.open("wb") as log:
         while not stop.is_set():
             # After a stall, carry on at the same rate: a burst would overload links by our own fault.
             due = max(due + 5 / pps, time.time() - 0.02)
             time.sleep(max(0, due - time.time()))
+            weights = in_a_burst if (due - began) % (IDLE_S + BURST_S) < BURST_S else otherwise
             for stream, flow, fan_out, datagram, address in rng.choices(flows, cum_weights=weights, k=5):
                 for copy in range(fan_out):
                     log.write(struct.pack("<dHH", time.time(), stream, flow + copy))
@@ -105,8 +120,11 @@ def beside(target: object, *arguments: object) -> Iterator[None]:
         raise ChildProcessError("a process of the check died, so the record is incomplete")
 
 
-def sending(flows: list[Flow], pps: int, seed: int, folder: Path) -> contextlib.AbstractContextManager[None]:
-    return beside(_send, flows, pps, seed, folder / "sent.bin")
+def sending(
+    streams: list[Stream], flows: list[Flow], pps: int, seed: int, folder: Path
+) -> contextlib.AbstractContextManager[None]:
+    idle_streams = {index for index, stream in enumerate(streams) if stream.is_idle}
+    return beside(_send, flows, idle_streams, pps, seed, folder / "sent.bin")
 
 
 def receiving(

@@ -10,12 +10,30 @@ from .record import Note
 
 TENANT = "probe"
 TENANT_VNIS = range(16_000_000, 16_001_000)
+QUIET_RACK = "check-rack"
 MARK_BYTES = 16
 DROPPED = 0
 
 
 def read_json(file: Path) -> Any:
     return json.loads(file.read_bytes())
+
+
+def with_a_quiet_rack(fabric: Note) -> Note:
+    """Add a rack that has ports and never a packet. Its two switches only forward, beside the last rack's."""
+    twin = fabric["endpoints"][-1]["switches"][0]
+    switch = next(switch for switch in fabric["switches"] if switch["name"] == twin)
+    leaves, links = [f"{QUIET_RACK}-leaf{number}" for number in (0, 1)], list(fabric["links"])
+    for link in fabric["links"]:
+        if twin in (link["a"], link["b"]):
+            neighbour = link["b"] if link["a"] == twin else link["a"]
+            links += [link | {"a": leaf, "b": neighbour} for leaf in leaves]
+    return fabric | {
+        "models": fabric["models"] | {"check-plain": fabric["models"][switch["model"]] | {"stages": 0}},
+        "switches": fabric["switches"] + [switch | {"name": leaf, "model": "check-plain"} for leaf in leaves],
+        "links": links,
+        "endpoints": [*fabric["endpoints"], {"name": QUIET_RACK, "switches": leaves}],
+    }
 
 
 def outcome_of(vni: int, frame: bytes, counter_at: int | None) -> int:
@@ -32,6 +50,7 @@ class Version:
     document: Note
     vectors: Note
     fits: bool
+    is_withdrawn: bool = False  # It is only submitted under a pause, and undone before that ends.
 
     def body(self, deliver_to: str) -> Note:
         paths = {key: self.document.get(key) for key in ("program", "entries")}
@@ -69,6 +88,7 @@ class Stream:
     versions: tuple[Version, ...]
     transient: bool = False  # It is deleted now and then, and is judged only while it is live.
     is_written: bool = False  # Its packets bear the number of a write, where others bear a count.
+    is_idle: bool = False  # It has packets only now and then.
     second_ports: tuple[int, ...] = ()
     """If it has any, each packet leaves twice: by one of these, and by another port.
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import entries, levels, packets, requests, timing
+from . import arrays, controllers, entries, ledger, levels, packets, requests, restores, timing
 from .evidence import Evidence, Finding
 
 Check = Callable[[Evidence], Finding]
@@ -26,26 +26,40 @@ PROMISES: tuple[Check, ...] = (
     packets.none_made_up,
     packets.budget_holds,
     packets.changes_lose_nothing,
+    packets.upgrades_lose_nothing,
     packets.drained_may_go_off,
     packets.one_failure_costs_a_second,
     packets.several_failures_cost_a_second,
     packets.buffering_ends,
     packets.drops_are_counted,
+    packets.counts_never_fall,
+    packets.overestimates_have_a_cause,
+    packets.accounts_balance,
     packets.counts_keep_up,
     packets.counts_never_run_ahead,
     packets.counts_are_shown,
     packets.endpoint_gaps_are_reported,
     packets.registers_keep_count,
     packets.lost_writes_are_reported,
+    arrays.old_writes_survive,
+    arrays.registers_read_true,
+    arrays.counters_keep_count,
     entries.writes_are_whole,
     entries.writes_are_live,
     entries.writes_last,
+    ledger.entries_follow_their_rules,
+    ledger.packets_meet_the_entries,
+    ledger.full_frames_pass,
+    ledger.bytes_never_rise_unasked,
+    ledger.deletions_last,
+    controllers.controllers_see_only_a_delay,
+    controllers.backups_stay_backups,
+    restores.backups_restore,
 )
 TARGETS: tuple[Check, ...] = (
     timing.edits_resume,
     timing.traffic_returns,
     timing.copies_return,
-    packets.racks_restart_briefly,
     timing.good_edits_pass,
     levels.memory_levels_off,
     levels.tags_level_off,

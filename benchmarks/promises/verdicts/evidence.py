@@ -9,10 +9,9 @@ import numpy as np
 
 from ..record import Note, Record
 from ..workload import DROPPED
-from .excuses import Excuses
+from .excuses import LAST_PACKETS_S, Excuses
 
 FLIGHT_S = 2  # A packet that never arrived may have met a version submitted this long after it was sent.
-LAST_PACKETS_S = 0.1  # A packet sent within this time of a deletion may enter after it.
 
 
 @dataclass(frozen=True)
@@ -104,6 +103,22 @@ class Evidence:
 
     def versions(self, name: str) -> list[Note]:
         return [write for write in self.changes[name] if write["action"] != "delete"]
+
+    def entry_writes(self, name: str) -> list[Note]:
+        """In order. One that was found applied, and never answered, is taken to end with the next."""
+        writes, ended = [], math.inf
+        for write in reversed([each for each in self.record.notes["entry_write"] if each["name"] == name]):
+            ended = write["ended"] or ended
+            writes.append(write | {"ended": ended})
+        return writes[::-1]
+
+    def is_refused_for_a_drained_rack(self, request: Note) -> bool:
+        """Whether it got `no_path` while a drain was allowed to cut the quiet rack off."""
+        reasons = request["answer"].get("reasons") or [{}]
+        drains = (drain for drain in self.record.notes["drain"] if drain.get("allow_drops"))
+        return all(reason.get("code") == "no_path" for reason in reasons) and any(
+            drain["at"] < request["ended"] and request["began"] < drain["until"] + 1 for drain in drains
+        )
 
     def holds(self, name: str) -> list[tuple[float, float]]:
         """The spans in which a deployment's rollouts were paused for certain."""

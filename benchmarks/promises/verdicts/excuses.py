@@ -1,4 +1,4 @@
-"""When the promises allow a packet to be lost. Control faults, edits and drains allow nothing."""
+"""When the promises allow a packet to be lost. Control faults, edits, drains and upgrades allow nothing."""
 
 import math
 from bisect import bisect_left
@@ -18,6 +18,7 @@ WAIT_S = 20  # A buffered packet waits so long for a switch that is being reprog
 RECALL_S = 15  # Hosts may still be the ones in use this long after others were seen.
 READING_S = 3  # Hosts seen this long after a packet was sent may already have been in use.
 ROUTES_LAPSE_S = 10  # Routes may still be the ones in use this long after others were seen.
+LAST_PACKETS_S = 0.1  # A packet sent within this time of a deletion or a stop may enter after it.
 STEPS_IN_A_SECOND = 10  # How finely paths are worked out.
 
 LEADERLESS_ROLES = ("leader", "store", "control")
@@ -27,7 +28,8 @@ ROLLOUT_EVENTS = ("acknowledged", "rearranged", "flipped")
 AT_CRASH = "within 1 s of a failure"
 NO_PATH = "with no path left"
 NO_ENTRANCE = "sent to a failed endpoint"
-RACK_RESTARTED = "sent to a rack that an upgrade restarted"
+RACK_RESTARTED = "while an upgrade restarted a rack"
+STOPPED = "sent to a cluster that was stopped"
 CALM = "with no node failed"
 POWERED_OFF = "while drained switches were off"
 AFTER_ONE = "over 1 s after one failure, with a path left"
@@ -76,6 +78,11 @@ class Excuses:
         self.rack_restarts = [
             note | {"back": note["until"] + RETURN_S} for note in record.notes["rack_restart"]
         ]
+        self.stops = [
+            (fault["at"] - LAST_PACKETS_S, _due_back(fault["until"], self._silences))
+            for fault in record.notes["fault"]
+            if fault["how"] == "stop"
+        ]
         self._uplinks = {endpoint["name"]: endpoint["switches"] for endpoint in fabric["endpoints"]}
         self._neighbours = {switch["name"]: set() for switch in fabric["switches"]}
         for link in fabric["links"]:
@@ -97,6 +104,14 @@ class Excuses:
     def failures_around(self, start: float, end: float) -> list[Note]:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
 
+    def is_stopped(self, start: float, end: float) -> bool:
+        """Whether this span meets a planned stop, or the time that the start after it may take."""
+        return any(since < end and start < until for since, until in self.stops)
+
+    def may_lose_between(self, start: float, end: float) -> bool:
+        """For the checks that do not ask about paths: whether any node had failed, or all were stopped."""
+        return bool(self.failures_around(start, end)) or self.is_stopped(start, end)
+
     def leaderless_s(self, start: float, end: float) -> float:
         """For how long in this span an injected fault left no leader."""
         return sum(max(0, min(end, until) - max(start, since)) for since, until in self._silences)
@@ -111,13 +126,11 @@ class Excuses:
 
     def circumstance(self, at: float, stream: int, flow: int, files: list[str]) -> str:
         """`files` are the versions that the packet may have met. It had no path if one of them had none."""
-        for restart in self.rack_restarts:
-            if (
-                restart["at"] - CRASH_S < at < restart["back"]
-                and self.entrance(stream, flow) in restart["names"]
-            ):
-                return RACK_RESTARTED
+        if self.is_stopped(at, at):
+            return STOPPED
         if not (failures := self.failures_around(at, at)):
+            if any(restart["at"] - CRASH_S < at < restart["back"] for restart in self.rack_restarts):
+                return RACK_RESTARTED
             off = [f for f in self._record.notes["fault"] if f["role"] == "drained"]
             return POWERED_OFF if any(f["at"] - CRASH_S < at < f["until"] for f in off) else CALM
         if self.entrance(stream, flow) in self._failed(at, at):

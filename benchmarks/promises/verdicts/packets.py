@@ -5,12 +5,15 @@ from itertools import pairwise
 
 import numpy as np
 
+from ..record import Note
 from . import excuses
-from .evidence import Evidence, Finding, Life, spread
+from .evidence import FLIGHT_S, Evidence, Finding, Life
 
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
 BUFFERING_S = 25  # The documents say "about 20 s".
+COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their generation has closed.
+_OTHER_TOTALS = ("entered", "replicated", "delivered", "register_losses")
 
 
 def one_version_each(seen: Evidence) -> Finding:
@@ -62,6 +65,8 @@ def changes_lose_nothing(seen: Evidence) -> Finding:
     calm = seen.served.copy()
     for failure in seen.excuses.failures:
         calm &= (at < failure["at"] - excuses.CRASH_S) | (at > failure["back"])
+    for since, until in seen.excuses.stops:
+        calm &= (at < since) | (at > until)
     return _none_lost(seen, excuses.CALM, int(calm.sum()))
 
 
@@ -82,19 +87,9 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
 
 
-def racks_restart_briefly(seen: Evidence) -> Finding:
-    """A target: an upgrade costs a rack's hosts less than a second of what they send."""
-    lost, spans_s, breaches = seen.record.sent[seen.losses[excuses.RACK_RESTARTED]], [], []
-    entrances = np.array([seen.excuses.entrance(stream, flow) for _, stream, flow in lost.tolist()], str)
-    for restart in seen.excuses.rack_restarts:
-        during = (restart["at"] - excuses.CRASH_S < lost["at"]) & (lost["at"] < restart["back"])
-        times = lost["at"][during & np.isin(entrances, restart["names"])]
-        spans_s.append(np.ptp(times) if len(times) else 0)
-        if spans_s[-1] > excuses.CRASH_S:
-            breaches.append(
-                f"{restart['names'][0]}: {spans_s[-1]:.1f} s at {seen.record.when(restart['at'])}"
-            )
-    return Finding(len(spans_s), breaches, spread(spans_s))
+def upgrades_lose_nothing(seen: Evidence) -> Finding:
+    """Not even what a restarting rack's own hosts send. The rest of an upgrade is a change like any other."""
+    return _none_lost(seen, excuses.RACK_RESTARTED, len(seen.excuses.rack_restarts))
 
 
 def buffering_ends(seen: Evidence) -> Finding:
@@ -117,7 +112,7 @@ def _may_be_counted(seen: Evidence, life: Life) -> np.ndarray:
 
 
 def _must_be_counted(seen: Evidence, life: Life) -> np.ndarray:
-    """The missing packets' serials, less those that a failed endpoint may never have seen.
+    """The missing packets' serials, less those that a failed endpoint may never have seen, or a stopped one.
 
     A packet that is lost before it is copied counts once.
     """
@@ -126,7 +121,11 @@ def _must_be_counted(seen: Evidence, life: Life) -> np.ndarray:
     if seen.streams[index]["fan_out"] > 1:
         is_second = seen.record.sent["flow"][serials] % 2 == 1
         serials = serials[~(is_second & np.isin(serials - 1, serials))]
-    for failure in seen.excuses.failures + seen.excuses.rack_restarts:
+    for since, until in seen.excuses.stops:
+        serials = serials[
+            (seen.record.sent["at"][serials] < since) | (until < seen.record.sent["at"][serials])
+        ]
+    for failure in seen.excuses.failures:
         missing = seen.record.sent[serials]
         flows = [f for f in np.unique(missing["flow"]) if seen.excuses.entrance(index, f) in failure["names"]]
         during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (missing["at"] < failure["back"])
@@ -178,20 +177,91 @@ def _has_a_failed_host(seen: Evidence, index: int, at: float) -> bool:
 
 
 def drops_are_counted(seen: Evidence) -> Finding:
-    """In the end every missing packet is counted. Only `switch_failure` counts more, if a node failed."""
+    """In the end every missing packet is counted, and only `switch_failure` may count more.
+
+    A deleted deployment ends with its last reading, which must have all that was due by then.
+    """
     breaches, cases, totals = [], 0, Counter()
-    for life in (life for life in seen.lives if not life.was_deleted):
-        drops = Counter(seen.readings[-1]["rows"].get(life.name, {}).get("drops"))
-        missing, least = _may_be_counted(seen, life), len(_must_be_counted(seen, life))
-        exact = drops.total() - (drops["switch_failure"] if seen.excuses.failures else 0)
+    for life in (life for life in seen.lives if life.readings):
+        drops, last = Counter(life.readings[-1]["drops"]), life.readings[-1]
+        missing, due = _may_be_counted(seen, life), _must_be_counted(seen, life)
+        least = len(due)
+        if life.was_deleted:
+            missing = missing[seen.record.sent["at"][missing] < last["ended"]]
+            least = (_set_out(seen, life.stream, due) < last["asked"] - COUNTS_LAG_S - excuses.CRASH_S).sum()
         by_program = drops["program"] + drops["no_such_port"]
-        if drops.total() < least or exact > len(missing):
-            counted = f"{drops.total()} counted: {dict(drops)}"
+        if drops.total() < least or drops.total() - drops["switch_failure"] > len(missing):
+            counted = f"{drops.total()} counted by {seen.record.when(last['ended'])}: {dict(drops)}"
             breaches.append(f"{life.name}: {least} to {len(missing)} are missing, and {counted}")
         elif by_program > seen.fates.droppable[missing].sum():
             breaches.append(f"{life.name}: {by_program} are put down to the program, which drops fewer")
         cases, totals = cases + len(missing), totals + drops
     return Finding(cases, breaches, f"counted {dict(totals)}")
+
+
+def counts_never_fall(seen: Evidence) -> Finding:
+    """No reading shows less than an earlier one did, but for `switch_failure`."""
+    breaches = []
+    for life in seen.lives:
+        falls = []
+        for earlier, later in pairwise(life.readings):
+            before, after = _totals(earlier), _totals(later)
+            fallen = {what: (count, after[what]) for what, count in before.items() if after[what] < count}
+            if fallen and earlier["ended"] < later["asked"]:
+                falls.append(f"{fallen} at {seen.record.when(later['ended'])}")
+        breaches += [f"{life.name}: {len(falls)} falls, first {falls[0]}, last {falls[-1]}"] if falls else []
+    return Finding(len(seen.readings), breaches)
+
+
+def _totals(row: Note) -> Counter:
+    totals = Counter(row["drops"]) + Counter({what: row[what] or 0 for what in _OTHER_TOTALS})
+    del totals["switch_failure"]
+    return totals
+
+
+def overestimates_have_a_cause(seen: Evidence) -> Finding:
+    """A failure lets `switch_failure` be too high by the packets of its own time, and by no others.
+
+    That holds for each reading's total, and for each rise against the packets of the last minute.
+    """
+    breaches = []
+    for life in seen.lives:
+        serials = seen.sent_between(life.stream, life.since, life.end + excuses.LAST_PACKETS_S + FLIGHT_S)
+        times = seen.record.sent["at"][serials]
+        in_doubt = np.zeros(len(serials), bool)
+        for failure in seen.excuses.failures:
+            in_doubt |= (failure["at"] - COUNTS_LAG_S < times) & (times < failure["back"])
+        times, highest, previous_at = times[in_doubt | (seen.fates.copies[serials] == 0)], 0, -np.inf
+        for row in life.readings:
+            count, in_all = row["drops"].get("switch_failure", 0), np.searchsorted(times, row["ended"])
+            lately = in_all - np.searchsorted(times, previous_at - COUNTED_WITHIN_S)
+            if sum(row["drops"].values()) > in_all or count - highest > lately:
+                shown = f"{row['drops']} at {seen.record.when(row['ended'])}, after {highest}"
+                breaches.append(f"{life.name}: {shown}; {in_all} were in doubt, and {lately} lately")
+                break
+            highest, previous_at = max(highest, count), row["asked"]
+    return Finding(len(seen.readings), breaches)
+
+
+def accounts_balance(seen: Evidence) -> Finding:
+    """At rest, what entered and was copied is what was delivered and dropped, and what was delivered arrived.
+
+    After a failure the drops may be more, and `delivered` may lack what a dead rack had not reported.
+    """
+    breaches, lives = [], [life for life in seen.lives if life.readings and not life.was_deleted]
+    for life in lives:
+        row = life.readings[-1]
+        arrived = seen.fates.copies[seen.sent_between(life.stream, life.since, np.inf)].sum()
+        surplus = row["delivered"] + sum(row["drops"].values()) - row["entered"] - row["replicated"]
+        is_exact = not seen.excuses.failures and life.since == -np.inf
+        if (
+            surplus < 0
+            or row["delivered"] > arrived
+            or (is_exact and (surplus or row["delivered"] < arrived))
+        ):
+            said = {what: row[what] for what in ("entered", "replicated", "delivered", "drops")}
+            breaches.append(f"{life.name}: {arrived} arrived, and it ended with {said}")
+    return Finding(len(lives), breaches)
 
 
 def counts_keep_up(seen: Evidence) -> Finding:
@@ -252,7 +322,7 @@ def endpoint_gaps_are_reported(seen: Evidence) -> Finding:
     return Finding(len(kills), breaches)
 
 
-def _register_slips(seen: Evidence, life: Life) -> list[tuple[int, float, float]]:
+def register_slips(seen: Evidence, life: Life) -> list[tuple[int, float, float]]:
     """Packets whose count does not follow that of their flow's last, with when both were sent."""
     sent, slips = seen.record.sent, []
     own = seen.sent_between(life.stream, life.live, life.end)
@@ -268,15 +338,15 @@ def _register_slips(seen: Evidence, life: Life) -> list[tuple[int, float, float]
     return slips
 
 
-def _counted(seen: Evidence) -> list[Life]:
+def counted_lives(seen: Evidence) -> list[Life]:
     return [life for life in seen.lives if seen.streams[life.stream]["counted"]]
 
 
 def registers_keep_count(seen: Evidence) -> Finding:
     """With no node failed, a flow's packets count 1, 2, 3 in the order in which they were sent."""
-    slips = [slip for life in _counted(seen) for slip in _register_slips(seen, life)]
+    slips = [slip for life in counted_lives(seen) for slip in register_slips(seen, life)]
     calm = [serial for serial, start, end in slips if not seen.excuses.failures_around(start, end)]
-    cases = sum(len(seen.sent_between(life.stream, life.live, life.end)) for life in _counted(seen))
+    cases = sum(len(seen.sent_between(life.stream, life.live, life.end)) for life in counted_lives(seen))
     return Finding(cases, seen.bunches(calm, "broke their flow's count"))
 
 
@@ -303,7 +373,7 @@ def _only_overtaken(seen: Evidence, life: Life, serial: int, start: float, end: 
     return bool(steps.min() > 0 and steps.sum() <= (own > before[-1]).sum())
 
 
-def _register_losses(life: Life, at: float) -> int:
+def register_losses(life: Life, at: float) -> int:
     """As last read before this time."""
     return next((row["register_losses"] or 0 for row in reversed(life.readings) if row["ended"] < at), 0)
 
@@ -311,14 +381,14 @@ def _register_losses(life: Life, at: float) -> int:
 def lost_writes_are_reported(seen: Evidence) -> Finding:
     """A deployment that is deleted within seconds of the loss has no status left to show it in."""
     silent, cases = [], 0
-    for life in _counted(seen):
+    for life in counted_lives(seen):
         repeats = set(_repeats(seen, life).tolist())
-        for serial, before, at in _register_slips(seen, life):
+        for serial, before, at in register_slips(seen, life):
             failures = seen.excuses.failures_around(before, at)
             if serial not in repeats or not failures or life.end < at + BUFFERING_S:
                 continue
             start, end = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
-            reported = _register_losses(life, end) > _register_losses(life, start)
+            reported = register_losses(life, end) > register_losses(life, start)
             if not reported and not _only_overtaken(seen, life, serial, start - excuses.CRASH_S, end):
                 silent.append(serial)
             cases += 1

@@ -87,7 +87,7 @@ def versions_go_live(seen: Evidence) -> Finding:
 
 
 def rollouts_end(seen: Evidence) -> Finding:
-    """Each version is live within a minute, not counting the time under a fault or a hold."""
+    """Each version is live within a minute, not counting time under a hold or a fault that passes."""
     breaches, waits_s = [], []
     for life in seen.lives:
         for version in life.versions:
@@ -102,7 +102,8 @@ def _unhindered_wait_s(seen: Evidence, life: Life, version: Note) -> float:
     """From its acknowledgement to the last reading in which it was not yet live."""
     number, start = version["answer"]["version"], version["ended"]
     end = max([start, *(row["asked"] for row in life.readings if (row["live_version"] or 0) < number)])
-    faults = [(f["at"], f["until"]) for f in seen.record.notes["fault"] if f["role"] != "drained"]
+    passing = (f for f in seen.record.notes["fault"] if f["role"] != "drained" and not f.get("is_lasting"))
+    faults = [(fault["at"], fault["until"]) for fault in passing]
     wait_s, free_from = 0.0, start
     for hindered_from, hindered_until in sorted([*faults, *seen.holds(life.name), (end, end)]):
         wait_s += max(0, min(hindered_from, end) - free_from)
@@ -157,7 +158,7 @@ def maintenance_lasts(seen: Evidence) -> Finding:
 
 
 def operations_end(seen: Evidence) -> Finding:
-    """A change of the fabric, an upgrade and a rotation are each accepted, end, and do what they say."""
+    """Changes of the fabric, upgrades, rotations and stops are accepted, end, and do what they say."""
     breaches, took = [], []
     for operation in seen.record.notes["operation"]:
         which = f"{operation['what']} at {seen.record.when(operation['at'])}"

@@ -73,7 +73,7 @@ def good_edits_pass(seen: Evidence) -> Finding:
     breaches = [
         f"{edit['name']}, {seen.record.when(edit['began'])}: {edit['status']} {edit['answer'].get('detail')}"
         for edit in edits
-        if edit["status"] not in (200, 201)
+        if edit["status"] not in (200, 201) and not seen.is_refused_for_a_drained_rack(edit)
     ]
     waits = []
     for name in (stream["name"] for stream in seen.streams[:-2]):

@@ -1,0 +1,97 @@
+"""A cluster of several machines, each a network namespace, and real cuts between them.
+
+The check must itself run in a network of its own, as under `unshare --map-root-user --net`. That holds the
+bridge and the tenants' hosts, whose packets and requests are never cut. It needs `ip`, `nft` and `nsenter`.
+"""
+
+import socket
+import subprocess
+from collections.abc import Collection
+from pathlib import Path
+
+from .cluster import Processes, command
+
+NETWORK, HOSTS = "10.77.0.0/24", "10.77.0.254"
+CONTROL_MACHINES, NODE_MACHINES = ("c0", "c1", "c2"), ("a", "b", "c")
+
+
+class Machines(Processes):
+    """Three machines for the control plane, and three that share the fabric's domains."""
+
+    def __init__(self, fabric: Path, folder: Path) -> None:
+        if [name for _, name in socket.if_nameindex()] != ["lo"]:
+            raise RuntimeError("run this in a network of its own: unshare --map-root-user --net")
+        names = CONTROL_MACHINES + NODE_MACHINES
+        super().__init__(fabric, folder / names[0])
+        self._file = folder / "machines.cluster"
+        self._addresses = {name: f"10.77.0.{number}" for number, name in enumerate(names, 1)}
+        self._holders: dict[str, subprocess.Popen] = {}
+        folder.mkdir()
+        self._cable()
+        arguments = ["cluster", "init", fabric, "--out", self._file, "--deliver-to", NETWORK]
+        for name, address in self._addresses.items():
+            arguments += [
+                "--control-machine" if name in CONTROL_MACHINES else "--machine",
+                f"{name}={address}",
+            ]
+        subprocess.check_call([command(), *arguments], stdout=subprocess.DEVNULL)
+
+    @property
+    def states(self) -> list[Path]:
+        return [self.state.with_name(name) for name in self._addresses]
+
+    def command_on(self, state: Path) -> list[object]:
+        return [*self._inside(state.name), command()]
+
+    def machine_of(self, name: str) -> str:
+        return next(process["state"].name for process in self.listed() if process["name"] == name)
+
+    def nodes_on(self, machine: str) -> list[str]:
+        return [process["name"] for process in self.listed() if process["state"].name == machine]
+
+    def cut(self, machine: str, others: Collection[str], *, resets: bool) -> None:
+        """Let nothing pass between a machine and the others. With `resets`, a firewall answers TCP."""
+        for other in set(others) - {machine}:
+            for source, target in ((machine, other), (other, machine)):
+                rule = f"add rule ip cuts arriving ip saddr {self._addresses[source]}"
+                resetting = [f"{rule} meta l4proto tcp reject with tcp reset"] * resets
+                self._nft(target, *resetting, f"{rule} drop")
+
+    def heal(self) -> None:
+        for machine in self._addresses:
+            self._nft(machine, "flush chain ip cuts arriving")
+
+    def _up_commands(self) -> list[list[object]]:
+        up = ["up", "--cluster", self._file, "--no-restart"]
+        return [[*self.command_on(s), *up, "--machine", s.name, "--state", s] for s in self.states]
+
+    def _cable(self) -> None:
+        """A `cat` holds each namespace, and ends with this process."""
+        _ip(
+            [],
+            "link set lo up",
+            "link add hub type bridge",
+            f"addr add {HOSTS}/24 dev hub",
+            "link set hub up",
+        )
+        for name, address in self._addresses.items():
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+            self._holders[name] = holder = subprocess.Popen(["unshare", "--net", "cat"], **pipes)
+            holder.stdin.write(b"\n")
+            holder.stdout.readline()  # The echo shows that the namespace exists.
+            cable = f"link add to-{name} type veth peer name eth0 netns {holder.pid}"
+            _ip([], cable, f"link set to-{name} master hub up")
+            _ip(self._inside(name), "link set lo up", f"addr add {address}/24 dev eth0", "link set eth0 up")
+            chain = "add chain ip cuts arriving { type filter hook input priority 0; }"
+            self._nft(name, "add table ip cuts", chain)
+
+    def _inside(self, machine: str) -> list[str]:
+        return ["nsenter", f"--net=/proc/{self._holders[machine].pid}/ns/net"]
+
+    def _nft(self, machine: str, *lines: str) -> None:
+        script = "\n".join(lines) + "\n"
+        subprocess.run([*self._inside(machine), "nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def _ip(inside: list[str], *lines: str) -> None:
+    subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(lines) + "\n", text=True, check=True)
