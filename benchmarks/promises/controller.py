@@ -1,7 +1,7 @@
 """A tenant's two P4Runtime controllers, each behind a `tasuki connect` of its own.
 
 The primary writes what `clients.write_entries` does over HTTP, so packets show its writes in the same way.
-The backup keeps asking to write, and must always be denied.
+The backup keeps asking to write, and so does a newcomer that keeps connecting. Both must always be denied.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ from .cluster import PATIENCE_S, Api, command
 from .probes import CONTROLLED
 from .record import Note, Recorder
 
-ELECTION_IDS = {"primary": 10, "backup": 1}
+ELECTION_IDS = {"primary": 10, "backup": 1, "newcomer": 2}
 CONNECT_WITHIN_S = 30
 _UNKNOWN_OUTCOMES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "UNAUTHENTICATED")
 
@@ -33,7 +33,7 @@ class Controller:
     """One stream with its bid, and the calls that go with it."""
 
     def __init__(self, role: str, channel: grpc.Channel, recorder: Recorder) -> None:
-        self.role, self.ended = role, threading.Event()
+        self.role, self.channel, self.ended = role, channel, threading.Event()
         self._recorder, self._stub = recorder, p4r_grpc.P4RuntimeStub(channel)
         self._election_id = p4r.Uint128(low=ELECTION_IDS[role])
         self._outgoing: queue.Queue = queue.Queue()
@@ -42,11 +42,11 @@ class Controller:
             p4r.StreamMessageRequest(arbitration={"device_id": 1, "election_id": self._election_id})
         )
         self._stream = self._stub.StreamChannel(iter(self._outgoing.get, None))
-        self._is_primary_at_first = next(self._stream).arbitration.status.code == 0
+        is_primary = next(self._stream).arbitration.status.code == 0
         asked = p4r.GetForwardingPipelineConfigRequest(device_id=1, response_type="P4INFO_AND_COOKIE")
         p4info = self._stub.GetForwardingPipelineConfig(asked, timeout=PATIENCE_S).config.p4info
         self._tables = {table.preamble.name: table for table in p4info.tables}
-        self._note("bid", is_primary=self._is_primary_at_first)
+        self._note("bid", is_primary=is_primary)
         threading.Thread(target=self._follow, daemon=True).start()
 
     def write(self, updates: list[tuple[str, Note]]) -> str:
@@ -114,13 +114,24 @@ class Controllers:
         read_entries(self.api, self.recorder, CONTROLLED, self.depth, self._value)
 
     def _session(self, primary: Controller, backup: Controller, stop: threading.Event) -> None:
-        def pester() -> None:
-            """The row does not exist, so a write that is let through harms nothing else."""
-            while not (is_over.wait(0.1) or primary.ended.is_set() or backup.ended.is_set()):
-                backup.write([("MODIFY", probe.steps(self.depth, 0xFFFFFF)[1])])
+        harmless = [("MODIFY", probe.steps(self.depth, 0xFFFFFF)[1])]  # There is no such row.
 
-        is_over, pestering = threading.Event(), threading.Thread(target=pester, daemon=True)
-        pestering.start()
+        def come_and_go() -> None:
+            while not (is_over.wait(0.5) or primary.ended.is_set()):
+                with (
+                    contextlib.suppress(grpc.RpcError, StopIteration),
+                    contextlib.closing(Controller("newcomer", backup.channel, self.recorder)) as newcomer,
+                ):
+                    newcomer.write(harmless)
+
+        def pester() -> None:
+            while not (is_over.wait(0.1) or primary.ended.is_set() or backup.ended.is_set()):
+                backup.write(harmless)
+
+        is_over = threading.Event()
+        rivals = [threading.Thread(target=rival, daemon=True) for rival in (pester, come_and_go)]
+        for rival in rivals:
+            rival.start()
         try:
             while not primary.ended.is_set() and not backup.ended.is_set():
                 if stop.wait(0.2) and not self._doubted_since:
@@ -129,7 +140,8 @@ class Controllers:
                     return
         finally:
             is_over.set()
-            pestering.join()
+            for rival in rivals:
+                rival.join()
 
     def _write(self, primary: Controller) -> bool:
         """Make the next write, and say whether it was made. After a doubt the entries tell."""

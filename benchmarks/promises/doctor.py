@@ -1,4 +1,4 @@
-"""python -m benchmarks.promises.doctor RECORD: shows that each check can fail.
+"""python -m benchmarks.promises.doctor RECORD [CHECK ...]: shows that each check can fail.
 
 For each check, a lie is planted in a copy of a real record, and the check must find a breach that it did
 not find before. The record should come from a run with the default phases.
@@ -31,6 +31,11 @@ def _first(record: Record, kind: str, **fields: object) -> Note:
         if fields.items() <= note.items():
             return note
     raise NothingToDoctorError(f"the record has no such {kind}")
+
+
+def _clue(record: Record, text: str) -> None:
+    """Says what the breach must mention. A lie that takes faults away makes other breaches too."""
+    record.notes["clue"].append({"text": text})
 
 
 def _pulse(record: Record) -> Note:
@@ -170,6 +175,7 @@ def _miscount_before_a_deletion(record: Record) -> None:
     record.received["count"][row] = 0
     # Only the failures near it go, since the real slips at the others would be found in place of this one.
     at = record.sent["at"][record.received["serial"][row]]
+    _clue(record, "probe.scratch")
     record.notes["fault"] = [f for f in record.notes["fault"] if not f["at"] - 1 < at < f["until"] + 60]
 
 
@@ -189,9 +195,9 @@ def _count_ahead(record: Record) -> None:
     record.notes["statuses"][-2]["rows"]["probe.pulse"]["drops"] = {"no_path": 10**9}
 
 
-def _blame_a_failure_that_never_was(record: Record) -> None:
-    record.notes["fault"] = []
+def _blame_failures_for_too_much(record: Record) -> None:
     _pulse(record)["drops"]["switch_failure"] = 10**9
+    _clue(record, str(10**9))
 
 
 def _lose_while_reprogramming(record: Record) -> Record:
@@ -209,6 +215,7 @@ def _repeat_count(count: int) -> Lie:
     def lie(record: Record) -> None:
         _fail(record, "switch", [s["name"] for s in record.setup["fabric"]["switches"][:count]], 0.5)
         before, last = _pulse_arrivals(record)[-2:]
+        _clue(record, f"to {record.when(record.sent['at'][record.received['serial'][last]])}")
         record.received["count"][last] = record.received["count"][before]
         for reading in record.notes["statuses"]:
             reading["rows"].get("probe.pulse", {})["register_losses"] = 0
@@ -354,6 +361,7 @@ def _overcount_long_after_a_failure(record: Record) -> Record:
     for reading in record.notes["statuses"]:
         reading["rows"].get("probe.pulse", {})["drops"] = {}
     _pulse(record)["drops"] = {"switch_failure": 2}
+    _clue(record, "probe.pulse")
     return doctored
 
 
@@ -363,6 +371,7 @@ def _uncount_before_a_deletion(record: Record) -> Record:
     record.notes["fault"] = []
     for reading in record.notes["statuses"]:
         reading["rows"].get("probe.scratch", {})["drops"] = {}
+    _clue(record, "probe.scratch")
     return replace(record, received=np.delete(record.received, rows))
 
 
@@ -375,6 +384,7 @@ def _set_a_register_back(record: Record) -> None:
     _fail(record, "switch", [record.setup["fabric"]["switches"][0]["name"]], 0.5)
     record.received["count"][_pulse_arrivals(record)[-1]] = 1
     _pulse(record)["register_losses"] += 1
+    _clue(record, "probe.pulse")
 
 
 def _misread(kind: str, **fields: object) -> Lie:
@@ -383,6 +393,7 @@ def _misread(kind: str, **fields: object) -> Lie:
     def lie(record: Record) -> None:
         [*_, last] = (read for read in record.notes[kind] if read["name"] == TALLY)
         last.update(fields)
+        _clue(record, record.when(last["ended"]))
         record.notes["fault"] = []
         for reading in record.notes["statuses"]:
             reading["rows"].get(TALLY, {})["register_losses"] = 0
@@ -403,10 +414,16 @@ def _ledger_step(record: Record, action: str, **fields: object) -> tuple[Note, N
 def _lose_a_write(record: Record) -> None:
     before, step = _ledger_step(record, "write")
     step["read"]["rows"] = before["read"]["rows"]
+    _clue(record, f"write at {record.when(step['began'])}")
 
 
 def _spoil_the_ledger(action: str) -> Lie:
-    return lambda record: _first(record, "ledger", action=action)["read"].update(rows=[["rows", 9, 9]])
+    def lie(record: Record) -> None:
+        step = _first(record, "ledger", action=action)
+        step["read"]["rows"] = [["rows", 9, 9]]
+        _clue(record, f"{action} at {record.when(step['began'])}")
+
+    return lie
 
 
 def _show_a_row_from_before_a_write(record: Record) -> None:
@@ -434,6 +451,7 @@ def _answer_a_frame(size: str, *answers: bool) -> Lie:
         step = next(step for step in record.notes["ledger"] if step["packets"])
         packet = next(packet for packet in step["packets"] if packet["size"] == size)
         step["tenant_mtu_bytes"] += 1  # So that the breach is a new one, whatever became of the real frame.
+        _clue(record, f"a {size} frame of {record.when(packet['at'])}")
         others = [each for each in record.notes["ledger_arrival"] if each["serial"] != packet["serial"]]
         record.notes["ledger_arrival"] = others + [packet | {"is_icmp": is_icmp} for is_icmp in answers]
 
@@ -444,6 +462,7 @@ def _tell_a_controller(role: str, what: str, **fields: object) -> Lie:
     def lie(record: Record) -> None:
         at = _first(record, "controller", role="backup", what="bid")["at"] + 0.001
         record.notes["fault"] = []
+        _clue(record, record.when(at))
         record.notes["controller"].append({"role": role, "what": what, "at": at, "detail": "", **fields})
 
     return lie
@@ -454,7 +473,9 @@ def _miss_a_controllers_write(record: Record) -> None:
 
 
 def _race(what: str, found: int) -> Lie:
-    return lambda r: r.notes["race"].append({"what": what, "began": 0, "statuses": [], "found": found})
+    return lambda r: r.notes["race"].append(
+        {"what": what, "began": r.setup["at"], "statuses": [], "found": found}
+    )
 
 
 def _restored(record: Record) -> Note:
@@ -543,7 +564,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     "writes_are_live": [_show_write(10**9), _miss_a_controllers_write],
     "writes_last": [lambda r: _first(r, "entries", name=CONTROLLED).update(are_the_last_written=False)],
     "rollouts_end": [_stall_under_a_lasting_fault],
-    "overestimates_have_a_cause": [_blame_a_failure_that_never_was],
+    "overestimates_have_a_cause": [_blame_failures_for_too_much],
     "accounts_balance": [lambda r: _pulse(r).update(delivered=10**9)],
     "registers_read_true": [
         _misread("register", cells={"0": 10**9}),
@@ -577,10 +598,10 @@ MORE_LIES: dict[str, list[Lie]] = {
 }
 
 
-def main(folder: Path) -> int:
+def main(folder: Path, only: list[str]) -> int:
     true, unproven = read_record(folder), 0
     honest = Evidence(true)
-    for check in PROMISES + TARGETS:
+    for check in (check for check in PROMISES + TARGETS if not only or check.__name__ in only):
         name, known = check.__name__, set(check(honest).breaches)
         for lie in (LIES[name], *MORE_LIES.get(name, ())):
             doctored = copy.deepcopy(true)
@@ -591,10 +612,11 @@ def main(folder: Path) -> int:
                 unproven += 1
                 continue
             found = sorted(set(check(Evidence(doctored)).breaches) - known)
+            found = [breach for breach in found if all(c["text"] in breach for c in doctored.notes["clue"])]
             print(f"{name:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")
             unproven += not found
     return 1 if unproven else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1])))
+    sys.exit(main(Path(sys.argv[1]), sys.argv[2:]))

@@ -38,19 +38,19 @@ def controllers_see_only_a_delay(seen: Evidence) -> Finding:
 
 
 def backups_stay_backups(seen: Evidence) -> Finding:
-    """While the primary's stream is open, the backup is never told that it leads, nor let in to write."""
+    """While the primary's stream is open, no other is ever told that it leads, or let in to write."""
     notes = sorted(seen.record.notes["controller"], key=lambda note: note["at"])
     breaches, cases, has_a_primary, last_at = [], 0, False, 0.0
     for note in notes:
         if note["role"] == "primary" and note["what"] in ("bid", "end"):
             has_a_primary = note["what"] == "bid"
-        if note["role"] != "backup" or not has_a_primary:
+        if note["role"] == "primary" or not has_a_primary:
             continue
         cases += 1
         was_let_in = note["what"] == "write" and note["code"] in ("OK", "UNKNOWN", "NOT_FOUND")
         if (was_let_in or note.get("is_primary")) and not _may_give_up(seen, note):
             if note["at"] > last_at + NOTICED_S:
                 how = "was let in to write" if was_let_in else "was told that it leads"
-                breaches.append(f"the backup {how} at {seen.record.when(note['at'])}")
+                breaches.append(f"the {note['role']} {how} at {seen.record.when(note['at'])}")
             last_at = note["at"]
     return Finding(cases, breaches)

@@ -7,6 +7,7 @@ from collections.abc import Collection
 from functools import cache
 from itertools import pairwise
 
+from ..machines import CONTROL_MACHINES, NODE_MACHINES
 from ..record import Note, Record
 
 CRASH_S = 1  # The allowance after a failure. Packets sent this long before it are in flight.
@@ -83,6 +84,9 @@ class Excuses:
             for fault in record.notes["fault"]
             if fault["how"] == "stop"
         ]
+        self.cuts = [
+            fault | {"back": fault["until"] + RETURN_S} for fault in record.notes["fault"] if "cut" in fault
+        ]
         self._uplinks = {endpoint["name"]: endpoint["switches"] for endpoint in fabric["endpoints"]}
         self._neighbours = {switch["name"]: set() for switch in fabric["switches"]}
         for link in fabric["links"]:
@@ -107,6 +111,14 @@ class Excuses:
     def is_stopped(self, start: float, end: float) -> bool:
         """Whether this span meets a planned stop, or the time that the start after it may take."""
         return any(since < end and start < until for since, until in self.stops)
+
+    def out_of_reach(self) -> list[Note]:
+        """The cuts in which no controller could hear some nodes that ran on."""
+        return [
+            fault
+            for fault in self.cuts
+            if fault["cut"]["machine"] in NODE_MACHINES and set(CONTROL_MACHINES) <= set(fault["cut"]["from"])
+        ]
 
     def may_lose_between(self, start: float, end: float) -> bool:
         """For the checks that do not ask about paths: whether any node had failed, or all were stopped."""

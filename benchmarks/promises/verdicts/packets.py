@@ -138,6 +138,7 @@ def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
 
     If a host had failed, and all the packets around it were held up, it set out a second before one arrived.
     So it did if its rack had lost every switch, and the packets around it from that rack were held up.
+    What nodes count while no controller can hear them is timed from the end of that cut.
     """
     sent_at, fates = seen.record.sent["at"], seen.fates
     delivered = np.flatnonzero((seen.record.sent["stream"] == index) & (fates.copies > 0))
@@ -152,6 +153,8 @@ def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
             times[row] = max(at, fates.arrived[np.union1d(beside, following)].min() - excuses.CRASH_S)
     for row in np.flatnonzero(fates.droppable[serials]):
         times[row] = max(times[row], _left_its_rack(seen, index, serials[row]))
+    for cut in seen.excuses.out_of_reach():
+        times[(cut["at"] - excuses.CRASH_S < times) & (times < cut["until"])] = cut["until"]
     return np.sort(times)
 
 
@@ -220,7 +223,7 @@ def _totals(row: Note) -> Counter:
 
 
 def overestimates_have_a_cause(seen: Evidence) -> Finding:
-    """A failure lets `switch_failure` be too high by the packets of its own time, and by no others.
+    """A failure or a cut lets `switch_failure` be too high by the packets of its own time, and by no others.
 
     That holds for each reading's total, and for each rise against the packets of the last minute.
     """
@@ -229,7 +232,7 @@ def overestimates_have_a_cause(seen: Evidence) -> Finding:
         serials = seen.sent_between(life.stream, life.since, life.end + excuses.LAST_PACKETS_S + FLIGHT_S)
         times = seen.record.sent["at"][serials]
         in_doubt = np.zeros(len(serials), bool)
-        for failure in seen.excuses.failures:
+        for failure in seen.excuses.failures + seen.excuses.cuts:
             in_doubt |= (failure["at"] - COUNTS_LAG_S < times) & (times < failure["back"])
         times, highest, previous_at = times[in_doubt | (seen.fates.copies[serials] == 0)], 0, -np.inf
         for row in life.readings:
