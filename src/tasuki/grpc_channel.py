@@ -1,5 +1,7 @@
 """grpclib's channel, as the clients of both etcd and the nodes need it."""
 
+import asyncio
+import socket
 import ssl
 from collections.abc import Callable
 from typing import Any
@@ -12,6 +14,8 @@ from grpclib.exceptions import ProtocolError, StreamTerminatedError
 from grpclib.protocol import H2Protocol
 from h2.exceptions import H2Error
 from h2.settings import SettingCodes
+
+from tasuki import tcp
 
 # uvloop raises RuntimeError on a write to a connection that has just closed.
 CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)
@@ -44,7 +48,7 @@ class GrpcChannel(Channel):
         )
 
     async def _create_connection(self) -> H2Protocol:
-        protocol = await super()._create_connection()
+        protocol = await self._open()
         if self._check_peer and not protocol.connection.is_closing():
             try:
                 self._check_peer(protocol.connection._transport.get_extra_info("socket"))
@@ -55,11 +59,36 @@ class GrpcChannel(Channel):
             _allow_headers(protocol, self._largest_headers_bytes)
         return protocol
 
+    async def _open(self) -> H2Protocol:
+        return await super()._create_connection()
+
     async def __connect__(self) -> H2Protocol:
         """grpclib would use a connection that was reset as it opened, and raise AttributeError."""
         protocol = await super().__connect__()
         if protocol.connection.is_closing():
             raise ConnectionResetError("The connection has closed.")
+        return protocol
+
+
+class NodeChannel(GrpcChannel):
+    """A channel to a node, where it matters whether the network or the node is to blame for a silence."""
+
+    _socket: socket.socket | None = None
+
+    @property
+    def has_no_path(self) -> bool:
+        return self._socket is not None and tcp.is_unacknowledged(self._socket)
+
+    async def _open(self) -> H2Protocol:
+        host = str(self._host)
+        connection = await tcp.connect(host, int(self._port or 0))
+        transport, protocol = await asyncio.get_running_loop().create_connection(
+            self._protocol_factory,
+            sock=connection,
+            ssl=self._ssl,
+            server_hostname=host if self._ssl else None,
+        )
+        self._socket = transport.get_extra_info("socket")
         return protocol
 
 

@@ -1,11 +1,14 @@
 """Links that stay dead, and nodes that fall silent while nothing is sent to them."""
 
+from dataclasses import replace
+
 import pytest
 
 from tasuki.rollout import hosts_of, intent, lost_copies, packet_counts
 from tasuki.rollout.state import link_name
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import RACKS, first_switch, idle, is_live, progress
+from tests.simulator.tenants import MODEL
 
 
 def cut_links(cluster: Scenario, switch: str, neighbours) -> None:
@@ -126,3 +129,19 @@ def test_packets_do_not_wait_on_a_switch_that_has_no_way_on_and_so_do_not_die_wi
     ]
     assert sent
     assert all(packet.delivered for packet in sent)
+
+
+def test_packets_are_kept_from_the_moment_that_a_rebuilt_copy_is_loaded():
+    cluster = Scenario(small_clos(pods=3, model=replace(MODEL, reprogram_ms=1000)))
+    cluster.deploy("a", "x", copies=1)
+    [host] = hosts_of(cluster.situation, cluster.deployment("a"))
+    cluster.wiring.kill(host)
+    processes = cluster.wiring.processes.values()
+    cluster.until(lambda: any(each.pipeline.segments and each.loading for each in processes))
+    cluster.until(lambda: not any(each.loading for each in processes))
+    with cluster.stalled():  # As on a machine so full that the routes take seconds.
+        cluster.wait(1)
+        first = len(cluster.promises.packets)
+        cluster.wait(4)
+    idle(cluster, 3)
+    assert all(packet.delivered for packet in cluster.promises.packets[first:])

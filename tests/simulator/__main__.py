@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.simulator.copies import CopyingWorld
+from tests.simulator.lasting import LastingWorld
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.stops import StoppingWorld
@@ -33,11 +34,13 @@ def main() -> None:
         "--copies", action="store_true", help="they write, and programs make copies and passes"
     )
     parser.add_argument("--paths", action="store_true", help="each packet that has a path must arrive")
+    parser.add_argument("--lasting", action="store_true", help="faults do not heal, and racks may be idle")
     parser.add_argument("--refits", action="store_true", help="the fabric changes, and machines are upgraded")
     parser.add_argument("--stops", action="store_true", help="the cluster is stopped, started and restored")
     args = parser.parse_args()
     world = CopyingWorld if args.copies else WritingWorld if args.writes else World
     world = ReturningWorld if args.paths else world
+    world = LastingWorld if args.lasting else world
     world = RefittingWorld if args.refits else world
     world = StoppingWorld if args.stops else world
     if args.replay is not None:

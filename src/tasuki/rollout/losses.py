@@ -158,9 +158,10 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     heard = (situation.heard(node, closed) for node in nodes)
     copiers = _failed_copiers(situation, closed)
     # A copier's neighbours may be out of reach, and then nobody who is heard has seen a link die.
-    if not copiers and not any(progress and progress.cut for progress in heard):
-        return 0
     silent = {node for node in nodes if not situation.holds(node, closed)}
+    is_unwitnessed = any(not silent.isdisjoint(neighbours_in(closed).get(name, ())) for name in copiers)
+    if not is_unwitnessed and not any(progress and progress.cut for progress in heard):
+        return 0
     witnesses = {name: situation.fabric.endpoints[name].switches for name in situation.endpoints_of(closed)}
     for copier in copiers:
         neighbours = neighbours_in(closed).get(copier, ())

@@ -107,9 +107,14 @@ def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
 
 def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:
     """Say whether something that it had to do without has returned, and is worth new routes yet."""
-    for name in current.missing & situation.reprogramming() if current.routing.stranded else ():
-        # It has restarted since, and is being loaded. Stranded packets can be buffered until it is back.
-        if not current.waits and situation.state.node(name).pipeline.number > current.number:
+    for name in situation.reprogramming() if current.routing.stranded and not current.waits else ():
+        # It has restarted since, or gets a rebuilt copy. Stranded packets can be buffered until it is loaded.
+        node = situation.state.node(name)
+        lacking = [
+            each.id for each, hosts in zip(release.chain.segments, current.hosts, strict=True) if not hosts
+        ]
+        is_awaited = name in current.missing or not node.segments.isdisjoint(lacking)
+        if is_awaited and node.pipeline.number > current.number:
             return True
     back = rest.what_is_back(situation, current)
     if not back:

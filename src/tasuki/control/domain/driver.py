@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 
 import structlog
 
@@ -108,7 +109,8 @@ class Driver:
             async with self._around.dial_turn:
                 await asyncio.sleep(_TLS_DIAL_GAP_S)
         client = NodeClient(self._node, self._around.directory, self._election_id)
-        async with self._around.watchdog.watching(self._dead_interval) as watch, client.connected():
+        dead_interval = partial(self._dead_interval, client)
+        async with self._around.watchdog.watching(dead_interval) as watch, client.connected():
             await self._hear(client, watch)
             self._client = client
             self._dialled.set()
@@ -119,13 +121,10 @@ class Driver:
                 while True:
                     await self._hear(client, watch)
 
-    def _dead_interval(self) -> int:
+    def _dead_interval(self, client: NodeClient) -> int:
         """Routes laid around a node that is only slow would cost packets, and give the rest more work."""
-        return (
-            _DEAD_INTERVAL_WHEN_WORKING
-            if self._around.process_states.of(self._node) is ProcessState.WORKING
-            else 1
-        )
+        is_working = self._around.process_states.of(self._node) is ProcessState.WORKING
+        return _DEAD_INTERVAL_WHEN_WORKING if is_working and not client.has_no_path else 1
 
     async def _hear(self, client: NodeClient, watch: Watch) -> None:
         message = await client.receive()

@@ -7,6 +7,7 @@ import socket
 import struct
 from collections.abc import Iterable
 
+from tasuki import tcp
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keyring import PROOF_BYTES
 from tasuki.wire.listener import BACKLOG, tcp_listener
@@ -50,12 +51,12 @@ class Handshake:
         here, there = self._directory.nodes[self._name], self._directory.nodes[neighbour]
         loop, local = asyncio.get_running_loop(), here.link.host == there.link.host
         with contextlib.ExitStack() as on_failure:
-            connection = socket.socket(socket.AF_UNIX if local else there.link.family)
-            on_failure.enter_context(connection).setblocking(False)
             if local:
+                connection = on_failure.enter_context(socket.socket(socket.AF_UNIX))
+                connection.setblocking(False)
                 await _connect_locally(connection, there.link)
             else:
-                await loop.sock_connect(connection, (there.link.host, there.link.port))
+                connection = on_failure.enter_context(await tcp.connect(there.link.host, there.link.port))
             nonce = os.urandom(_NONCE_BYTES)
             await loop.sock_sendall(connection, _HELLO.pack(here.device_id, nonce))
             nonces = nonce + await _read(connection, _NONCE_BYTES)

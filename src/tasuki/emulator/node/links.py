@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager
 
 import structlog
 
+from tasuki import tcp
 from tasuki.emulator.datapath import Datapath, Upcall, frames
 from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
@@ -205,6 +206,8 @@ class Links:
 
     def _dead_interval(self, link: Link) -> int:
         """In fence times."""
+        if link.session and tcp.is_unacknowledged(link.session):
+            return 1  # However busy its process is, its kernel would answer.
         process_state = self._process_states.of(link.neighbour)
         if process_state is ProcessState.WORKING:
             return _FENCES_WHEN_WORKING

@@ -13,7 +13,7 @@ from grpclib.client import Stream
 from grpclib.exceptions import GRPCError
 
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
+from tasuki.grpc_channel import CONNECTION_FAILURES, NodeChannel
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Extern, Inventory, InventoryQuery, Query
@@ -38,7 +38,7 @@ class NodeClient:
         self._device_id = addresses.device_id
         self._election_id = election_id
         self._keyring = directory.keyring
-        self._channel = GrpcChannel(
+        self._channel = NodeChannel(
             addresses.p4runtime.host,
             addresses.p4runtime.port,
             client_context(directory.tls),
@@ -71,6 +71,11 @@ class NodeClient:
         if response.other.type_url == externs.FEED_URL:
             return EncodedFed(response.other.value)
         return bytes(response.other.value) if response.other.type_url == externs.REPORT_URL else None
+
+    @property
+    def has_no_path(self) -> bool:
+        """Whether the node's machine has long failed to acknowledge what was sent."""
+        return self._channel.has_no_path
 
     async def probe(self) -> None:
         await self._say(_PROBE)

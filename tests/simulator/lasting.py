@@ -1,0 +1,115 @@
+"""A world in which faults do not heal, and racks may be idle. The cluster must get on all the same."""
+
+from collections.abc import Callable
+
+from tasuki.rollout import Receipt, packet_counts
+from tests.simulator import tenants
+from tests.simulator.paths import ReturningWorld
+from tests.simulator.promises import NO_DROPS, PROGRESS, Packet, expect
+
+RECOVERY_S = 25.0
+"""Enough to find the faults, rebuild what they took, and route round them."""
+
+
+class LastingWorld(ReturningWorld):
+    @classmethod
+    def of(
+        cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None
+    ) -> "LastingWorld":
+        return cls(seed, log, tenants.ROOMY)
+
+    def run(self) -> None:
+        self._pass(self.rng.uniform(3, 6), self.storm)
+        self.settle()
+        for _ in range(self.rng.randint(1, 2)):
+            self._fail_for_good()
+            self._pass(self.rng.uniform(0, 3), self.rng.choice([self.send_packets, lambda: None]))
+        self._pass(self.rng.choice([0, 5]), lambda: None)
+        self._pass(RECOVERY_S, self.send_packets)
+        self._check_flows_and_counts()
+        self._check_an_edit()
+
+        self.wiring.cut.clear()
+        for name in sorted(self.fabric.neighbours):
+            if process := self.wiring.processes.get(name):
+                process.paused = False
+            else:
+                self.wiring.start(name)
+        self.come_to_rest()
+        self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=self.endpoints_died)
+
+    def _fail_for_good(self) -> None:
+        self.nodes_failed = True
+        name, kind = (
+            self.rng.choice(sorted(self.wiring.processes)),
+            self.rng.choice(["kill", "pause", "cut", "cut"]),
+        )
+        self.note(f"! {kind} {name} for good")
+        if kind == "kill":
+            self.promises.taken_for_dead.add(name)
+            self.endpoints_died |= name in self.fabric.endpoints
+            self.wiring.kill(name)
+        elif kind == "pause":
+            self.wiring.processes[name].paused = True
+        else:
+            neighbours = self.fabric.neighbours[name]
+            for neighbour in self.rng.sample(neighbours, self.rng.randint(1, len(neighbours))):
+                self.note(f"! from {neighbour}")
+                self.wiring.cut.add(frozenset((name, neighbour)))
+
+    def _check_flows_and_counts(self) -> None:
+        before, first = packet_counts(self.leader.state), len(self.promises.packets)
+        self._pass(3, self.send_packets)
+        self._pass(5, lambda: None)
+        after, sent = packet_counts(self.leader.state), self.promises.packets[first:]
+        lost = [packet for packet in sent if not packet.delivered and packet.at_endpoint]
+        needless = [packet for packet in lost if self._is_joined(packet)]
+        expect(not needless, NO_DROPS, f"{len(needless)} were lost that had a path, such as {needless[:1]}")
+        for name in {packet.deployment for packet in lost}:
+            counted = sum(after[name][why] - before[name][why] for why in ("no_path", "switch_failure"))
+            missing = sum(packet.deployment == name for packet in lost)
+            expect(counted >= missing, NO_DROPS, f"{name} lost {missing}, and {counted} were counted in time")
+
+    def _check_an_edit(self) -> None:
+        """New entries need no switch, so only a rack that may be running unheard can hold them back."""
+        for deployment in [each for each in self.leader.state.deployments.values() if each.target]:
+            build = self.leader.state.target(deployment).build
+            if not all(
+                self._is_working(port.endpoint) or self._uplinks(port.endpoint)
+                for port in build.chain.service.ports
+            ):
+                continue
+            ticket = self.send_version(deployment.id, build)
+            self._pass(15, lambda: None)
+            now = self.leader.state.deployments[deployment.id]
+            is_acknowledged = isinstance(self.leader.answers.get(ticket), Receipt)
+            expect(not is_acknowledged or now.live_version == now.version, PROGRESS, f"{now} is not live")
+
+    def _is_working(self, node: str) -> bool:
+        return node in self.wiring.processes and not self.wiring.processes[node].paused
+
+    def _uplinks(self, endpoint: str) -> bool:
+        """Says whether all its switches can tell the leader that they have shut it out."""
+        return all(map(self._is_working, self.fabric.neighbours[endpoint]))
+
+    def _joined_to(self, node: str) -> set[str]:
+        neighbours = filter(self._is_working, self.fabric.neighbours[node])
+        return {each for each in neighbours if frozenset((node, each)) not in self.wiring.cut}
+
+    def _is_joined(self, packet: Packet) -> bool:
+        """Says whether working switches and links join both its endpoints and a copy of each segment."""
+        state = self.leader.state
+        release = state.release(state.deployments[packet.deployment].serving)
+        [goal] = [port.endpoint for port in release.chain.service.ports if port.port == packet.to_port]
+        needs = [self._joined_to(goal) if self._is_working(goal) else set()]
+        for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
+            needs.append({copy.switch for copy in copies if self._has_loaded(copy.switch, segment.id)})
+        for start in self._joined_to(packet.endpoint):
+            island, ahead = {start}, [start]
+            while ahead:
+                found = (self._joined_to(ahead.pop()) & self.fabric.switches.keys()) - island
+                island |= found
+                ahead += found
+            if len(island) > 1 and all(island & one_of for one_of in needs):
+                return True
+        return False
