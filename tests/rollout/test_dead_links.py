@@ -91,10 +91,12 @@ def test_an_idle_rack_that_freezes_stops_no_edit_and_no_drain():
     assert progress(cluster).state == "ready"
 
 
-def test_an_idle_rack_that_freezes_hides_no_losses():
+@pytest.mark.parametrize("is_frozen", [True, False], ids=["frozen", "only out of reach"])
+def test_an_idle_rack_that_is_silent_hides_no_losses(is_frozen):
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 2, 4))
-    cluster.wiring.processes[RACKS[4]].paused = True
+    cluster.wiring.processes[RACKS[4]].paused = is_frozen
+    cluster.out_of_reach.add(RACKS[4])
     idle(cluster, 5)
     current = cluster.leader.state.current("a")
     host = next(each.path[each.runs[0]] for each in current.routing.routes if each.share)

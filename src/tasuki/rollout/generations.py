@@ -233,7 +233,11 @@ def _retire(situation: Situation, old: Generation) -> None:
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
         old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)
     old = losses.count_losses(situation, old)
-    if old.stage is not Stage.CLOSED or not _has_closed(situation, old):
+    if (
+        old.stage is not Stage.CLOSED
+        or not _has_closed(situation, old)
+        or losses.may_hide_a_crash(situation, old)
+    ):
         return
     if all(losses.is_final(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
         losses.book_losses(situation, old)

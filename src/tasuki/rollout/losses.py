@@ -126,7 +126,7 @@ def _read_balances(situation: Situation, closed: Generation) -> int | None:
     tallies = situation.state.tallies
     balance = sum(tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
     unreported = sum(_unreported(situation, closed, name) for name in situation.endpoints_of(closed))
-    return max(0, balance + closed.unseen + unreported)
+    return max(0, balance + max(closed.unseen, _unwitnessed_copies(situation, closed)) + unreported)
 
 
 def _has_buffered(situation: Situation, closed: Generation) -> bool:
@@ -156,12 +156,10 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     """
     state, nodes = situation.state, closed.routing.entries
     heard = (situation.heard(node, closed) for node in nodes)
-    copiers = _failed_copiers(situation, closed)
-    # A copier's neighbours may be out of reach, and then nobody who is heard has seen a link die.
-    silent = {node for node in nodes if not situation.holds(node, closed)}
-    is_unwitnessed = any(not silent.isdisjoint(neighbours_in(closed).get(name, ())) for name in copiers)
-    if not is_unwitnessed and not any(progress and progress.cut for progress in heard):
+    if not any(progress and progress.cut for progress in heard):
         return 0
+    silent = {node for node in nodes if not situation.holds(node, closed)}
+    copiers = _failed_copiers(situation, closed)
     witnesses = {name: situation.fabric.endpoints[name].switches for name in situation.endpoints_of(closed)}
     for copier in copiers:
         neighbours = neighbours_in(closed).get(copier, ())
@@ -173,6 +171,30 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
             now, then = _elsewhere(state, closed, source), _at_last_report(state, closed, source)
             most = max(most, now.exits - then.exits)
     return most + sum(_unreported(situation, closed, copier) for copier in copiers)
+
+
+def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
+    """Bound the unreported copies of a copier that crashed while a neighbour was out of reach.
+
+    Nobody in reach may have seen a link die, and the others' counts come in only after the closing.
+    """
+    state, most = situation.state, 0
+    for copier in closed.routing.copiers:
+        has_crashed = copier in closed.restarted or copier in situation.observed.dead
+        is_unwitnessed = not closed.unheard.isdisjoint(neighbours_in(closed).get(copier, ()))
+        if has_crashed and is_unwitnessed and closed.number not in state.tallies[copier].closed:
+            now, then = _elsewhere(state, closed, copier), _at_last_report(state, closed, copier)
+            most = max(most, now.exits - then.exits)
+    return most
+
+
+def may_hide_a_crash(situation: Situation, closed: Generation) -> bool:
+    """Say whether a copier is still out of reach that was so with all its neighbours. It may have crashed."""
+    for copier in closed.routing.copiers & closed.unheard:
+        is_silent = not situation.up(copier) and copier not in situation.observed.dead
+        if is_silent and closed.unheard.issuperset(neighbours_in(closed).get(copier, ())):
+            return True
+    return False
 
 
 def _failed_copiers(situation: Situation, closed: Generation) -> list[str]:

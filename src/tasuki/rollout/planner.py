@@ -108,6 +108,8 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
             del state.generations[generation.number]
         elif name in generation.invited:
             situation.update_generation(generation, invited=generation.invited - {name})
+        elif name in generation.routing.copiers:
+            situation.update_generation(generation, restarted=generation.restarted | {name})
     for link in list(state.hold_downs):
         if name in link_ends(link):
             del state.hold_downs[link]

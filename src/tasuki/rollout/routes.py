@@ -268,6 +268,11 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         return ()
     old, new = current.routing, proposal.routing
     reasons = newly_stranded(old, new)
+    if reasons and proposal.invited and _has_dead_links(situation, current):
+        # The losses are counted only once these routes have closed, and an invitation costs no packet.
+        chain = situation.state.releases[proposal.release].chain
+        only_invited = set(pairs_without_an_endpoint(chain, proposal.invited))
+        reasons = tuple(reason for reason in reasons if reason not in only_invited)
     for register, holders in old.holders.items():
         if not any(map(situation.up, holders)):
             message = f"The switches that hold the register {register} are out of reach."
@@ -283,6 +288,13 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         return reasons + overloads
     # Any path is better than none after a failure. But flows that a drain had leave to cut off wait for room.
     return overloads if current.has_leave_to_drop and not is_hit(situation, current) else ()
+
+
+def _has_dead_links(situation: Situation, current: Generation) -> bool:
+    """Say whether a node in reach has lost a neighbour that carries packets, so that the failure is real."""
+    carrying = current.routing.carrying
+    heard = (situation.heard(node, current) for node in carrying)
+    return any(progress and not progress.down.isdisjoint(carrying) for progress in heard)
 
 
 def _worsened_beyond_reservation(
@@ -593,7 +605,7 @@ def _with_silent_ports_stranded(routing: Routing, release: Release, silent: froz
         return routing
     stranded = {reason.subjects: reason for reason in routing.stranded}
     for reason in pairs_without_an_endpoint(release.chain, silent):
-        stranded[reason.subjects] = reason
+        stranded.setdefault(reason.subjects, reason)
     return replace(routing, stranded=tuple(stranded.values()))
 
 

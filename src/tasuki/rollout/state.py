@@ -242,6 +242,8 @@ class Generation:
     silent_waits: tuple[Wait, ...] = ()
     invited: frozenset[str] = frozenset()
     unheard: frozenset[str] = frozenset()
+    restarted: frozenset[str] = frozenset()
+    """Its copiers that have restarted since it was committed."""
     has_leave_to_drop: bool = False
     """It strands flows, and has done so since a drain allowed that."""
     borrows_from: frozenset[int] = frozenset()
