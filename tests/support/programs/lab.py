@@ -1,5 +1,6 @@
 """A program whose packets show which rows they met, in the shapes that edits give it."""
 
+import itertools
 import json
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -20,6 +21,7 @@ class Shape:
     """`routes` is exact, and `rules` ternary. With a `rules_size` of 0 there is no such table.
 
     A frame's `b` asks for a clone to session 1, from ingress or egress, if the program has it in `clones`.
+    Each of the `idle_tables`, which lie between the two, takes a stage, and so they have the program split.
     """
 
     has_const_routes: bool = False
@@ -27,16 +29,20 @@ class Shape:
     rules_size: int = 8
     has_old_rule: bool = True
     clones: tuple[int, ...] = ()
+    idle_tables: int = 0
 
     def program(self) -> dict:
         value = (p4.Parameter("value", 16),)
         const = [p4.Entry((p4.Masked(k, 0xFF),), (p4.Call("route", (v,)),)) for k, v in CONST_ROUTES.items()]
+        names = [*(f"idle{n}" for n in range(self.idle_tables)), "rules" if self.rules_size else "leave"]
+        note, key = p4.Action("note", value, (Assign(SUM, Param(0)),)), p4.Key("sum", SUM, "exact")
+        idle = [p4.Table(name, (key,), (note,), None, then, 2) for name, then in itertools.pairwise(names)]
         routes = p4.Table(
             "routes",
             (p4.Key("a", A, "exact", self.route_mask),),
             (p4.Action("route", value, (Assign(OUT, Param(0)),)),),
             None,
-            "rules" if self.rules_size else "leave",
+            names[0],
             max_size=8,
             const_entries=tuple(const if self.has_const_routes else ()),
         )
@@ -52,7 +58,9 @@ class Shape:
         if EGRESS_CLONE in self.clones:
             is_asked = op("and", op("==", B, EGRESS_CLONE), op("==", p4.INSTANCE_TYPE, 0))
             egress.append(p4.If(is_asked, (request(CLONE),)))
-        ingress = samples.pipeline(routes, *[rules] * bool(self.rules_size), samples.step("leave", *leave))
+        ingress = samples.pipeline(
+            routes, *idle, *[rules] * bool(self.rules_size), samples.step("leave", *leave)
+        )
         program = replace(replicating.simple_program([], egress), ingress=ingress, arrays={})
         return json.loads(replicating.document(program))
 
