@@ -313,9 +313,12 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=1000)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder, running_rig(Path(folder)) as rig:
-        with comparison(rig, options.seed) as both:
-            both.run(options.steps, with_faults=True)
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        running_rig(Path(folder)) as rig,
+        comparison(rig, options.seed) as both,
+    ):
+        both.run(options.steps, with_faults=True)
     print(f"The cluster and the model agree after each of {options.steps} steps.")
 
 

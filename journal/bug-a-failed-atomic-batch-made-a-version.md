@@ -1,0 +1,12 @@
+# A failed atomic batch made a version
+
+**How it showed.** A meter's first rates beside a duplicate insert ended as ABORTED, but a new version was live.
+
+**Cause.** The program was edited before the rows were judged.
+
+**Fix.** An atomic batch that needs an edit is first tried and rolled back. Another write can still make it fail between
+the trial and its own write. The version then only names the meter or the digest, and leaves it off.
+
+**Test.** `tests/p4runtime/test_truthfulness.py`, `test_an_atomic_batch_that_fails_makes_no_version`.
+
+**Cost.** Such a batch is judged twice.
