@@ -7,9 +7,12 @@ import time
 from contextlib import ExitStack, closing
 
 import pytest
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.wire.p4runtime import relay
 from tests.p4runtime.conftest import Switch
 from tests.support.cluster import FABRIC, Rig, running_rig
 from tests.support.p4runtime import INSERT, Controller, action, connected, exact, frame
@@ -62,6 +65,19 @@ def test_each_packet_out_enters_once_though_the_leader_dies_with_some(switch, tm
     switch.rig.cluster.signal(signal.SIGKILL, leader)
     send(range(30, 31))
     assert received(21) == list(range(10, 31))
+
+
+async def test_a_stream_outlasts_any_number_of_leaders_that_each_answer_its_bid(monkeypatch):
+    monkeypatch.setattr(relay, "PATIENCE_S", 0.0)
+    leaders = []
+
+    async def join() -> None:
+        leaders.append("answered")
+        if len(leaders) < 4:
+            raise GRPCError(Status.UNAVAILABLE, "The leader is lost.")
+
+    await relay._patiently(join, lasts=True, successes=leaders.__len__)
+    assert len(leaders) == 4
 
 
 def copy_store(source, target) -> None:

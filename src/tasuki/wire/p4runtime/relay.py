@@ -102,6 +102,7 @@ class _Session:
     name: str = field(default_factory=lambda: secrets.token_hex(16))
     unconfirmed: deque[bytes] = field(default_factory=deque)
     first_unconfirmed: int = 0
+    answered_bids: int = 0
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
 
     def confirm(self, next_packet: int) -> None:
@@ -204,7 +205,8 @@ class Relay:
         try:
             async with asyncio.TaskGroup() as tasks:
                 helpers = tasks.create_task(_hear(call, session)), tasks.create_task(_speak(call, session))
-                await _patiently(lambda: self._join(session, metadata), lasts=True)
+                joining = partial(self._join, session, metadata)
+                await _patiently(joining, lasts=True, successes=lambda: session.answered_bids)
                 await session.responses.join()
                 for helper in helpers:
                     helper.cancel()
@@ -300,20 +302,23 @@ async def _patiently(
     *,
     may_repeat: Callable[[], bool] = lambda: True,
     lasts: bool = False,
+    successes: Callable[[], int] = lambda: 0,
 ) -> None:
     """Repeat what ends in UNAVAILABLE, for `PATIENCE_S`.
 
-    For a call that `lasts`, as a stream does, that time begins anew after each long attempt.
+    For a call that `lasts`, as a stream does, that time begins anew after each long attempt, and after each
+    one in which the count of its `successes` rose.
     """
     failing_since_s = None
     while True:
-        began_s = time.monotonic()
+        began_s, successes_before = time.monotonic(), successes()
         try:
             await attempt()
             return
         except GRPCError as error:
             now_s = time.monotonic()
-            if failing_since_s is None or (lasts and now_s - began_s > 3 * PROBE_TIMEOUT_S):
+            has_served = successes() > successes_before or now_s - began_s > 3 * PROBE_TIMEOUT_S
+            if failing_since_s is None or (lasts and has_served):
                 failing_since_s = now_s
             if not _is_unavailable(error) or not may_repeat() or now_s > failing_since_s + PATIENCE_S:
                 raise
@@ -360,6 +365,7 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
                 if response.HasField("arbitration"):
                     is_news = not is_resuming or response.arbitration != session.standing
                     session.standing, is_resuming = response.arbitration, False
+                    session.answered_bids += 1
                     session.is_in_place.set()
                     if not is_news:
                         continue
