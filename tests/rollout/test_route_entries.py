@@ -9,6 +9,7 @@ from tasuki.rollout import intent, occupancy
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import kill_for_good
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_schedules import deploy_on
 
 
 def with_entries(made: Fabric, **limits: int) -> Fabric:
@@ -50,3 +51,11 @@ def test_tags_bound_the_entries_of_a_large_model_and_of_a_rack():
         assert (reason.code, reason.subjects) == ("route_entries", (node,))
     cluster.deploy("a", "x", copies=1)
     assert occupancy(cluster.situation, besides=None).route_entries["a_rack"] > 0
+
+
+def test_an_edit_is_refused_if_the_only_detour_lacks_route_entries():
+    made = fabric("wh999 hm999 me999 ht999 te999", "hm", a_rack="w", b_rack="e")
+    cluster = Scenario(with_entries(made, t=16))
+    deploy_on(cluster, "h", cluster.build("a", "x", blocks=9, racks=(0, 1) * 12, copies=1), avoid="t")
+    [reason] = cluster.submit("z", "x", copies=1).reasons
+    assert (reason.code, reason.subjects) == ("route_entries", ("m", "t"))

@@ -2,11 +2,17 @@
 
 from dataclasses import replace
 
+import pytest
+
 from tasuki.fabric import Demand, Fabric
-from tasuki.rollout import Build, intent
+from tasuki.place import Occupancy
+from tasuki.rollout import Build, Receipt, intent, routes
 from tasuki.rollout.admission import place_job
+from tasuki.rollout.lifecycle import Cause
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
+from tests.rollout.test_slow_workers import SlowJobs, is_a_rehearsal
+from tests.simulator.liveness import UnluckyLeader
 from tests.simulator.tenants import MODEL
 
 
@@ -71,3 +77,80 @@ def test_a_new_deployment_is_not_admitted_onto_the_detour_that_an_acknowledged_e
     cluster.wait(2)
     cluster.change(intent.pause, "v", "tenant", paused=False)
     cluster.expect_nothing_lost()
+
+
+class Unlucky(Scenario):
+    leader_type = UnluckyLeader
+
+
+def with_two_that_may_cross_m() -> Scenario:
+    """Deployment b crosses m, and has a way round. So will c. Only m has room for w."""
+    links = "bm9 cm9 me9 bx3 xy3 ye3 ct3 tu3 ue3"
+    made = fabric(links, "bcm", **{f"at_{name}": name for name in "bce"})
+    cluster = Unlucky(with_a_large(made, "m"))
+    deploy_on(cluster, "b", between(cluster, "b", "x", "at_b", "at_e"))
+    return cluster
+
+
+def an_edit_that_needs_m(cluster: Scenario) -> Build:
+    return between(cluster, "w", "y", "at_e", "at_e", pps=1, blocks=20)
+
+
+def searches_in_vain(cluster: Scenario) -> None:
+    cluster.leader._is_a_needless_search = lambda job: "m" in job.outage.draining and not job.is_explicit
+
+
+@pytest.mark.parametrize("has_a_new_leader", [False, True])
+def test_a_planner_that_finds_no_detour_lays_the_one_that_was_rehearsed(has_a_new_leader):
+    cluster = with_two_that_may_cross_m()
+    searches_in_vain(cluster)
+    assert isinstance(submit(cluster, an_edit_that_needs_m(cluster)), Receipt)
+    if has_a_new_leader:
+        cluster.leader = UnluckyLeader(cluster)
+        searches_in_vain(cluster)
+    cluster.until(lambda: cluster.deployment("w").live_version)
+    cluster.expect_nothing_lost()
+    assert not (cluster.leader.state.steps or cluster.leader.state.resting)
+
+
+def test_the_schedule_allows_for_a_later_version_that_was_stored_first():
+    cluster = with_two_that_may_cross_m()
+    searches_in_vain(cluster)
+    slow = SlowJobs(cluster, is_a_rehearsal)
+    ticket = cluster.send_version("w", an_edit_that_needs_m(cluster))
+    cluster.until(lambda: slow.held)
+    slow.is_slow = lambda job: False
+    assert isinstance(submit(cluster, between(cluster, "c", "x", "at_c", "at_e")), Receipt)
+    cluster.until(lambda: cluster.deployment("c").live_version)
+    assert "m" in cluster.leader.state.current("c").routing.carrying
+    slow.finish()
+    assert isinstance(cluster.answer(ticket), Receipt)
+    cluster.until(lambda: cluster.deployment("w").live_version)
+    cluster.expect_nothing_lost()
+
+
+def test_the_writes_of_registers_keep_to_the_links_that_were_reserved_for_them():
+    """The short way from h to g was full when a was placed. Another's detour may count on it since."""
+    cluster = Scenario(fabric("hg9 ht9 tg9", "hg", only_rack="hg"))
+    build = cluster.build("a", "X")
+    job = place_job(cluster.situation, "a", build.chain, None)
+    full = job.occupancy.plus(Occupancy(load={("h", "g"): 9, ("g", "h"): 9}))
+    placement = replace(job, occupancy=full).run(cluster.network)
+    cluster.acknowledge("a", build, placement)
+    cluster.settle()
+    assert cluster.leader.state.current("a").routing.load == placement.load
+
+
+def test_a_flip_does_not_skip_a_copy_whose_switch_is_slow_to_drain():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    serving = cluster.deployment("a").serving
+    cluster.submit("a", "y")
+    target = cluster.leader.state.target(cluster.deployment("a"))
+    cluster.until(lambda: all(len(row) == 2 for row in cluster.situation.hosts(target)))
+
+    draft, slow = replace(cluster.situation.draft(), now_s=cluster.now_s + 5), min(target.switches)
+    draft.update_deployment(cluster.deployment("a"), serving=serving)
+    draft.update_node(slow, pipeline=replace(draft.state.node(slow).pipeline, segments=()))
+    draft.transition(slow, Cause.CLAIMED)
+    assert routes.release_to_run(draft, draft.state.deployments["a"]) == serving

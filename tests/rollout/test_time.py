@@ -24,7 +24,7 @@ def test_a_new_leader_whose_clock_is_behind_does_not_wait_for_it_to_catch_up():
     cluster.deploy("a", "x")
     link = "\t".join(min(cluster.fabric.capacity_mbps))
     cluster.change(lambda given: replace(given.state.draft(), hold_downs={link: given.now_s}))
-    cluster.now_s -= 90
+    cluster.leaders_skew_s = -64
     cluster.leader = Leader(cluster)
     cluster.until(lambda: not cluster.leader.state.hold_downs, within_s=10)
 

@@ -7,6 +7,7 @@ from functools import partial
 
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.lasting import LastingWorld
+from tests.simulator.liveness import PatientWorld
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.stops import StoppingWorld
@@ -37,12 +38,14 @@ def main() -> None:
     parser.add_argument("--lasting", action="store_true", help="faults do not heal, and racks may be idle")
     parser.add_argument("--refits", action="store_true", help="the fabric changes, and machines are upgraded")
     parser.add_argument("--stops", action="store_true", help="the cluster is stopped, started and restored")
+    parser.add_argument("--liveness", action="store_true", help="one operation at a time, with rest between")
     args = parser.parse_args()
     world = CopyingWorld if args.copies else WritingWorld if args.writes else World
     world = ReturningWorld if args.paths else world
     world = LastingWorld if args.lasting else world
     world = RefittingWorld if args.refits else world
     world = StoppingWorld if args.stops else world
+    world = PatientWorld if args.liveness else world
     if args.replay is not None:
         return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)

@@ -70,10 +70,16 @@ class Leader:
     def __init__(self, world: "World") -> None:
         self.world, self.rng, self.store = world, world.rng, world.store
         self.epoch = self.store.epoch = self.store.epoch + 1
+        self._skew_s = world.leaders_skew_s
         state = ledger.load_state(self.store.values)
         world.check_stored(state)
         self.reconciler = Reconciler(
-            world.network, state, world.now_s, epoch=self.epoch, splitters=2, policy=world.policy
+            world.network,
+            state,
+            world.now_s + self._skew_s,
+            epoch=self.epoch,
+            splitters=2,
+            policy=world.policy,
         )
         self.crash_rate = 0.0
         self.is_slow = False
@@ -100,7 +106,11 @@ class Leader:
 
     def situation(self, now_s: float) -> Situation:
         return Situation(
-            self.reconciler.network, self.state, self._observer.observed(), now_s, self.world.policy
+            self.reconciler.network,
+            self.state,
+            self._observer.observed(),
+            now_s + self._skew_s,
+            self.world.policy,
         )
 
     # The reconciler
@@ -146,9 +156,9 @@ class Leader:
         expect(in_force == copy, ALL_OR_NOTHING, "the state changed before it was stored")
 
     def _handle(self, event: reconciler.Input) -> None:
-        for output in self.reconciler.handle(event, self.world.now_s):
+        for output in self.reconciler.handle(event, self.world.now_s + self._skew_s):
             self.carry_out(output)
-        self._next_tick_s = self.reconciler.next_tick_s
+        self._next_tick_s = self.reconciler.next_tick_s - self._skew_s
 
     def carry_out(self, output: reconciler.Output) -> None:
         match output:
@@ -238,7 +248,7 @@ class Leader:
         expect(not is_older, NO_DROPS, f"the counts of {node} go back")
         if report:
             self._last_reports[node] = report
-        self._has_news |= self._observer.hear(node, report, self.world.now_s)
+        self._has_news |= self._observer.hear(node, report, self.world.now_s + self._skew_s)
 
     def fail_a_controller(self) -> None:
         """Its nodes go to the other, which may still have reports of them on their way when they go back."""

@@ -103,7 +103,7 @@ def lets_a_drain_overload_links(patch):
 
 
 def acknowledges_without_a_rehearsal(patch):
-    patch.setattr(rehearsal._Rehearsal, "roll_out", lambda *args: iter(()))
+    patch.setattr(rehearsal.Walkthrough, "roll_out", lambda *args: iter(()))
 
 
 @pytest.mark.parametrize(

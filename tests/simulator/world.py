@@ -65,6 +65,8 @@ class World:
     promises_type = Promises
     policy = DEFAULT_POLICY
     tick_s = TICK_S
+    leaders_skew_s = 0.0
+    """What the next leader's clock is ahead of the nodes'."""
 
     def __init__(
         self,

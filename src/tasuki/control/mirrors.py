@@ -16,6 +16,7 @@ import msgspec
 from tasuki.place import Chain, Network, Occupancy, Placement, Routing
 from tasuki.rollout import (
     OUTLINED_TABLES,
+    ExplicitRoutes,
     Memory,
     Node,
     Observed,
@@ -36,7 +37,7 @@ _REPORTS = "reports"
 # These consist of thousands of small ones, which MessagePack takes ten times faster than pickle. Each is
 # encoded once, and decoded once by any process that still has it when it comes again.
 
-_LARGE_RECORDS = (Chain, Node, Occupancy, Placement, RouteJob, Routing)
+_LARGE_RECORDS = (Chain, ExplicitRoutes, Node, Occupancy, Placement, RouteJob, Routing)
 
 _encodings: dict[int, bytes] = {}
 _decoded: weakref.WeakValueDictionary[tuple[type, bytes], Any] = weakref.WeakValueDictionary()

@@ -14,6 +14,7 @@ from tasuki.place.limits import (
 )
 from tasuki.place.making_room import NoRoom, RoomMade, make_room
 from tasuki.place.model import (
+    GENERATIONS,
     TOLERANCE_MBPS,
     Chain,
     ChainSegment,
@@ -26,6 +27,7 @@ from tasuki.place.model import (
     Placement,
     Route,
     Routing,
+    SidePaths,
     each_copy,
     most_route_entries,
 )
@@ -36,6 +38,7 @@ from tasuki.place.routes.reasons import pairs_without_an_endpoint
 
 __all__ = [
     "FAR",
+    "GENERATIONS",
     "TOLERANCE_MBPS",
     "Attempt",
     "Bookings",
@@ -53,6 +56,7 @@ __all__ = [
     "RoomMade",
     "Route",
     "Routing",
+    "SidePaths",
     "each_copy",
     "first_limits",
     "gate",

@@ -135,6 +135,18 @@ class Route:
     runs: tuple[int, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class SidePaths:
+    """The paths that load links beside the routes. An empty one stands for none.
+
+    `writes` go from the owner of each segment's registers to its standby. `ways_back` has one for each of a
+    port's ECMP paths, from its last host to its first, for the packets that need another pass.
+    """
+
+    writes: tuple[tuple[str, ...], ...] = ()
+    ways_back: Mapping[int, tuple[tuple[str, ...], ...]] = field(default_factory=dict)
+
+
 @dataclass(frozen=True, slots=True, weakref_slot=True)
 class Placement:
     """The steady state: each segment's copies, owner first, and the primary paths between them.
@@ -152,6 +164,7 @@ class Placement:
     warnings: tuple[Reason, ...] = ()
     spare_load: Load = field(default_factory=dict)
     rack_entries: Mapping[str, int] = field(default_factory=dict)
+    side_paths: SidePaths = field(default_factory=SidePaths)
 
     @classmethod
     def of(cls, fabric: Fabric, copies: Copies, routing: "Routing") -> "Placement":
@@ -161,7 +174,14 @@ class Placement:
         for node, entries in routing.entries.items():
             (on_switches if node in fabric.switches else on_racks)[node] = GENERATIONS * len(entries)
         return cls(
-            copies, routing.routes, routing.load, on_switches, routing.warnings, routing.spare_load, on_racks
+            copies,
+            routing.routes,
+            routing.load,
+            on_switches,
+            routing.warnings,
+            routing.spare_load,
+            on_racks,
+            routing.side_paths,
         )
 
     def hosts(self) -> frozenset[str]:
@@ -306,3 +326,4 @@ class Routing:
     stranded: tuple[Reason, ...] = ()
     warnings: tuple[Reason, ...] = ()
     copiers: frozenset[str] = frozenset()
+    side_paths: SidePaths = field(default_factory=SidePaths)

@@ -12,7 +12,7 @@ What runs the decisions
 From a request to its acknowledgement
  6. `admission`    check, split and place an edit  [tenancy, fairness, making_room]
  7. `intent`       the gate, and every other change of what is wanted
- 8. `rehearsal`    can its rollout finish?  [candidates, rest]
+ 8. `rehearsal`    can its rollout finish?  [walkthrough, schedule, candidates, rest]
 
 From there until it is live
  9. `planner`      one step, which calls the next three
@@ -56,6 +56,7 @@ from tasuki.rollout.state import (
     Build,
     Deployment,
     Event,
+    ExplicitRoutes,
     Generation,
     Maintenance,
     Node,
@@ -90,6 +91,7 @@ __all__ = [
     "Damage",
     "Deployment",
     "Event",
+    "ExplicitRoutes",
     "Freshness",
     "Generation",
     "Maintenance",

@@ -27,10 +27,10 @@ from tasuki.rollout.jobs import (
     until,
 )
 from tasuki.rollout.making_room import PlannedMove, RoomMaker
-from tasuki.rollout.rehearsal import Obstacle
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Receipt, Release, State, Tenant, version_key
+from tasuki.rollout.walkthrough import Obstacle
 from tasuki.split import Limits
 
 Fitted = TypeVar("Fitted")

@@ -1,7 +1,7 @@
 """New releases between the gate and the store, while workers rehearse them.
 
 On full links a rehearsal takes seconds, and the leader goes on with repairs and other edits meanwhile. So the
-state in which a release is stored is not the one on which it was rehearsed. Three rules make up for that.
+state in which a release is stored is not the one on which it was rehearsed. Four rules make up for that.
 
 1. A release that has passed the gate is a *candidate*. Later placements and rehearsals see an *outlook*, in
    which every candidate is accepted already. Of two releases, the later is thus rehearsed beside the earlier.
@@ -9,6 +9,7 @@ state in which a release is stored is not the one on which it was rehearsed. Thr
    or if something has been granted that would have had to respect the release.
 3. What fails beside a candidate that is then turned back itself is tried again. So is what passed
    beside one that hid an unfinished rollout.
+4. Whichever is stored first, the schedule that stays is that of the later, since only that allows for both.
 """
 
 import contextlib
@@ -16,15 +17,17 @@ import itertools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import NamedTuple
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
-from tasuki.place import Routing
 from tasuki.rollout import rehearsal
 from tasuki.rollout.jobs import Procedure, commit, in_worker, until
-from tasuki.rollout.rehearsal import Obstacle
+from tasuki.rollout.rehearsal import Rehearsed
+from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Release, State
+from tasuki.rollout.walkthrough import Obstacle
 
 Decide = Callable[[Situation], State | Refusal]
 """Gives the state in which one deployment has a new release, unless the gate turns that back."""
@@ -53,6 +56,13 @@ class Candidate:
         draft.releases[self.release.serial] = self.release
 
 
+class _Turn(NamedTuple):
+    """A rehearsal's place in the order in which they began, and its schedule."""
+
+    number: int
+    schedule: Schedule
+
+
 class Candidates:
     """One leader's. `now` gives the latest situation, which any wait makes stale."""
 
@@ -60,6 +70,8 @@ class Candidates:
         self._now = now
         self._by_deployment: dict[str, Candidate] = {}
         self._held: list[tuple[str, Candidate]] = []
+        self._turns = itertools.count(1)
+        self._latest = _Turn(0, Schedule())
         # Planning goes on, and takes the serial that a candidate was given. No stored one is negative.
         self._own_serials = itertools.count(-1, -1)
 
@@ -134,13 +146,19 @@ class Candidates:
         if candidate.release.serial not in outlook.state.releases:
             _renumber(candidate, next(self._own_serials))
         name, granted = candidate.after.id, rehearsal.grants(outlook)
+        number = next(self._turns)
 
-        def store(detour: Routing, situation: Situation) -> State | Refusal:
+        def store(verdict: Rehearsed, situation: Situation) -> State | Refusal:
             is_overtaken = situation.state.deployments.get(name) != candidate.before
             is_withdrawn = self._by_deployment.get(name) is not candidate
             if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
                 return _OUT_OF_DATE
-            return _with_detour(situation.state, decide(situation), detour)
+            decided = _with_verdict(situation.state, decide(situation), verdict)
+            if isinstance(decided, State) and number > self._latest.number:
+                self._latest = _Turn(number, verdict.schedule)
+            elif isinstance(decided, State):
+                self._latest.schedule.put_into(decided)
+            return decided
 
         self._by_deployment[name] = candidate
         outcome: State | Refusal = _OUT_OF_DATE
@@ -170,7 +188,7 @@ def try_out(situation: Situation, decide: Decide) -> Procedure[State | Refusal]:
         return decided
     candidate = _candidate_between(situation.state, decided)
     verdict = yield from in_worker(situation, partial(_rehearse, candidate))
-    return verdict if isinstance(verdict, Obstacle) else _with_detour(situation.state, decided, verdict)
+    return verdict if isinstance(verdict, Obstacle) else _with_verdict(situation.state, decided, verdict)
 
 
 def _candidate_between(before: State, after: State) -> Candidate:
@@ -187,15 +205,19 @@ def _renumber(candidate: Candidate, serial: int) -> None:
     candidate.release = replace(candidate.release, serial=serial)
 
 
-def _with_detour(before: State, decided: State | Refusal, detour: Routing) -> State | Refusal:
-    """Give the new release the way round drained switches that its rehearsal has reserved."""
-    if isinstance(decided, State) and detour.routes:
-        release = _candidate_between(before, decided).release
-        decided.releases[release.serial] = release.with_detour(detour)
+def _with_verdict(before: State, decided: State | Refusal, verdict: Rehearsed) -> State | Refusal:
+    """Add a rehearsal's schedule, and the way round drained switches that it reserves for the new release."""
+    if isinstance(decided, Refusal):
+        return decided
+    for detour in verdict.detours.values():
+        if detour.routes:
+            release = _candidate_between(before, decided).release
+            decided.releases[release.serial] = release.with_detour(detour)
+    verdict.schedule.put_into(decided)
     return decided
 
 
-def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Routing:
+def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Rehearsed:
     after = before.draft()
     candidate.put_into(after.state)
     is_edit = candidate.before is None or candidate.before.version != candidate.after.version

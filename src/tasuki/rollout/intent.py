@@ -9,7 +9,6 @@ from tasuki.place import Placed, Placement, gate
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RESTART, RETIREMENT
 from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.rehearsal import Obstacle
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.room import occupancy_on
 from tasuki.rollout.situation import Situation, in_words
@@ -26,6 +25,7 @@ from tasuki.rollout.state import (
     version_key,
 )
 from tasuki.rollout.tenancy import tenant_of
+from tasuki.rollout.walkthrough import Obstacle
 
 KEPT_VERSIONS = 10
 KEPT_RECEIPTS = 4096

@@ -25,6 +25,7 @@ from tasuki.place import (
     RoomMade,
     Route,
     Routing,
+    SidePaths,
     is_overloaded,
     make_room,
     place,
@@ -129,7 +130,7 @@ class RoomJob:
 class RouteJob:
     """The arguments of `route`, but for the room that others have left.
 
-    Unless it `is_urgent`, a slower search goes on where that would overload a link.
+    Unless it `is_urgent` or `is_explicit`, a slower search goes on where that would overload a link.
     """
 
     deployment: str
@@ -143,6 +144,8 @@ class RouteJob:
     with_backups: bool = True
     without_bypasses: frozenset[str] = frozenset()
     reserved: Load | None = None
+    side_paths: SidePaths | None = None
+    is_explicit: bool = False
     unsettled: frozenset[str] = frozenset()
 
     def run(self, network: Network, charges: Charges) -> Routing:
@@ -162,10 +165,11 @@ class RouteJob:
                 with_backups=self.with_backups,
                 without_bypasses=self.without_bypasses,
                 reserved=self.reserved,
+                side_paths=self.side_paths,
             )
 
         routing = route_along(self.primary)
-        if self.is_urgent or routing.stranded or not is_overloaded(routing):
+        if self.is_urgent or self.is_explicit or routing.stranded or not is_overloaded(routing):
             return routing
         paths = spread(network, self.chain, self.hosts, others, self.outage, routing)
         better = route_along(paths) if paths else routing

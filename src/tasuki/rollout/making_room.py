@@ -17,10 +17,10 @@ from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_f
 from tasuki.rollout import intent, rest
 from tasuki.rollout.candidates import Candidates, try_out
 from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, until
-from tasuki.rollout.rehearsal import Obstacle
 from tasuki.rollout.room import occupancy_without
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State
+from tasuki.rollout.walkthrough import Obstacle
 from tasuki.split import Limits
 
 Decide = Callable[[Build, Situation, Placement], State | Refusal]

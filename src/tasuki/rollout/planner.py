@@ -28,8 +28,10 @@ from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
+from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Stage, State, link_ends
+from tasuki.rollout.walkthrough import unfinished
 
 
 def step(given: Situation) -> Procedure[State]:
@@ -193,7 +195,7 @@ def _is_repairing(situation: Situation) -> bool:
 
 
 def _forget(situation: Situation) -> None:
-    """Drop the deleted deployments that have left the fabric, unused releases, and past detours."""
+    """Drop the deleted deployments that have left the fabric, unused releases, past detours and schedules."""
     state = situation.state
     for deployment in [each for each in state.deployments.values() if each.target is None]:
         remaining = state.generations_of(deployment.id)
@@ -215,3 +217,5 @@ def _forget(situation: Situation) -> None:
     for release in [each for each in state.releases.values() if each.detour_load or each.detour_routes]:
         if state.requested().isdisjoint(release.carrying):
             state.releases[release.serial] = release.with_detour(routes.NO_ROUTES)
+    if (state.steps or state.resting) and not any(unfinished(situation)):
+        Schedule().put_into(state)

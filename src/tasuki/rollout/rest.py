@@ -26,9 +26,9 @@ def what_is_back(situation: Situation, generation: Generation) -> set[str]:
     return back
 
 
-def are_routes_at_rest(situation: Situation) -> bool:
+def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> bool:
     """Say whether no switch is away for a moment, and no deployment's routes are about to change."""
-    deployments = situation.state.deployments.values()
+    deployments = [each for each in situation.state.deployments.values() if each.id != besides]
     return not situation.reprogramming() and not any(is_between_routes(situation, d) for d in deployments)
 
 

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
-from tasuki.place import Occupancy, Placement, Routing
+from tasuki.place import GENERATIONS, Occupancy, Placement, Routing
 from tasuki.rollout.indexed import cached_while_alive, difference, known_while
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
@@ -135,8 +135,16 @@ def charge_for(*parts: Release | Generation) -> Occupancy:
     placements = [part.placement for part in parts if isinstance(part, Release)]
     routings = [part.routing for part in parts if isinstance(part, Generation)]
     detours = [Occupancy(load=part.detour_load) for part in parts if isinstance(part, Release)]
-    route_entries = _largest([{**each.route_entries, **each.rack_entries} for each in placements])
-    return largest_charge([*placements, *routings, *detours], route_entries)
+    entries = [{**each.route_entries, **each.rack_entries} for each in placements]
+    for routing in routings:
+        entries.append({node: GENERATIONS * count for node, count in lasting_entries(routing).items()})
+    return largest_charge([*placements, *routings, *detours], _largest(entries))
+
+
+@cached_while_alive
+def lasting_entries(routing: Routing) -> Mapping[str, int]:
+    """Count a routing's entries on each node that it needs for as long as it serves."""
+    return {node: len(entries) for node, entries in routing.entries.items() if node in routing.lasting}
 
 
 def largest_charge(

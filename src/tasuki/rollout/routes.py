@@ -12,16 +12,23 @@ from dataclasses import replace
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
-from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, most_route_entries, pairs_without_an_endpoint
-from tasuki.rollout import buffering, custody, rest
+from tasuki.place import (
+    GENERATIONS,
+    TOLERANCE_MBPS,
+    Routing,
+    is_overloaded,
+    most_route_entries,
+    pairs_without_an_endpoint,
+)
+from tasuki.rollout import buffering, custody, rest, schedule
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.losses import is_hit
-from tasuki.rollout.room import Charges, charge_for, charges_of, others_of
+from tasuki.rollout.room import Charges, charge_for, charges_of, lasting_entries, others_of
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, link_ends
+from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
 
 BANKS = 2
 
@@ -39,6 +46,7 @@ class Need(enum.Enum):
     REPAIR = "packets are being lost or buffered, or are on backups"
     CHANGE = "its routes are not those that it would get now"
     FLIP = "its routes are fine, and another release is ready to take over"
+    SCHEDULE = "its routes are fine, and may be in the way of a rollout that the schedule's are not"
 
 
 def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None:
@@ -65,7 +73,21 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
     if has_changed:
         # Flows that are stranded lose packets for as long as they wait.
         return Need.REPAIR if current.routing.stranded else Need.CHANGE
-    return Need.FLIP if can_flip else None
+    if can_flip:
+        return Need.FLIP
+    return Need.SCHEDULE if _is_off_schedule(situation, deployment, current) else None
+
+
+def _is_off_schedule(situation: Situation, deployment: Deployment, generation: Generation) -> bool:
+    """Say whether routes that would last hold room which the schedule's routes for them leave to others."""
+    state, release = situation.state, situation.state.release(generation.release)
+    if release is None or deployment.id not in state.resting or not generation.missing <= state.requested():
+        return False
+    if not schedule.holds_unscheduled_room(state, deployment.id, release, generation.routing):
+        return False
+    return (
+        schedule.routes_to_follow(situation, release, route_job(situation, deployment, release)) is not None
+    )
 
 
 def _can_start_again(situation: Situation, deployment: Deployment) -> bool:
@@ -176,7 +198,11 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
             continue
         if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.REPROGRAMMING):
             wave_s = 1 + situation.fabric.switches[switch].model.reprogram_ms / 1000
-            if situation.now_s < coming.created_s + situation.policy.waves_to_wait_for_a_copy * wave_s:
+            patience_s = situation.policy.waves_to_wait_for_a_copy * wave_s
+            is_ordered = segment.id in state.node(switch).segments
+            if not (is_ordered or copy.late or is_dropping or switch in state.under_maintenance()):
+                patience_s = situation.policy.wait_for_a_spare_s  # It may yet be recalled.
+            if situation.now_s < coming.created_s + patience_s:
                 return True
         elif situation.in_service(switch) and not copy.late and not is_dropping:
             is_overdue = situation.now_s > coming.created_s + situation.policy.wait_for_a_spare_s
@@ -322,7 +348,7 @@ def _worsened_beyond_reservation(
 def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
     """Start a generation for each of these deployments, unless that would make things worse."""
     deployments = [situation.state.deployments[name] for name in needs]
-    router = yield from Router.prepared(situation, deployments)
+    router = yield from Router.prepared(situation, deployments, may_wait=True)
     for deployment in deployments:
         with situation.containing_faults(deployment.id):
             yield from _renew(situation, router, deployment, needs[deployment.id])
@@ -359,6 +385,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             install(situation.state, proposal)
     elif current and (reasons := needless_harm(situation, current, proposal)):
         obstacles = reasons
+    elif need is Need.SCHEDULE and _holds_unscheduled_room(situation, proposal):
+        obstacles = (Reason("rollout", "The routes that were rehearsed for it cannot be laid."),)
     elif need is not Need.FLIP or not obstacles:
         if current and need is Need.REPAIR:
             _keep_room_of_detour(situation.state, current)
@@ -374,6 +402,13 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
     earlier = setbacks.pop(deployment.id, None)
     if obstacles:
         setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
+
+
+def _holds_unscheduled_room(situation: Situation, proposal: Generation) -> bool:
+    release = situation.state.release(proposal.release)
+    return release is not None and schedule.holds_unscheduled_room(
+        situation.state, proposal.deployment, release, proposal.routing
+    )
 
 
 def _keep_room_of_detour(state: State, current: Generation) -> None:
@@ -420,30 +455,41 @@ def install(state: State, generation: Generation) -> None:
 class Router:
     """Proposes generations. Workers make the routes: side by side at first, and again if they do not fit."""
 
-    def __init__(self, batch: RouteBatch, answers: Mapping[str, Routing], lenders: frozenset[int]) -> None:
+    def __init__(self, lenders: frozenset[int], step: Step, *, may_wait: bool) -> None:
         self._lenders = lenders
-        self._batch = batch
-        self._answers = answers
+        self._step = step
+        self._may_wait = may_wait
+        self._batch = RouteBatch({}, ())
+        self._answers: Mapping[str, Routing] = {}
 
     @staticmethod
     def prepared(
-        situation: Situation, deployments: Sequence[Deployment], lenders: frozenset[int] = frozenset()
+        situation: Situation,
+        deployments: Sequence[Deployment],
+        lenders: frozenset[int] = frozenset(),
+        *,
+        step: Step = (),
+        may_wait: bool = False,
     ) -> Procedure["Router"]:
         """Have these deployments routed side by side. They may borrow the room of the `lenders`.
 
         What one of them has borrowed stays lent meanwhile, or each would seem to be in the others' way.
+        They take the routes of a `step` of the schedule, if one is given. Those that are to rest on the
+        schedule's routes `may_wait` for passing detours to leave them.
         """
-        jobs = []
         for deployment in deployments:
             for newest in situation.state.generations_of(deployment.id)[-1:]:
                 lenders |= newest.borrows_from
+        router, jobs = Router(lenders, step, may_wait=may_wait), []
+        for deployment in deployments:
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
-                    jobs.append(route_job(situation, deployment, release))
-        if not jobs:
-            return Router(RouteBatch({}, ()), {}, lenders)
-        batch = RouteBatch(charges_of(situation.state, lenders), tuple(jobs))
-        return Router(batch, (yield ForJob(batch)), lenders)
+                    job = route_job(situation, deployment, release)
+                    jobs.append(router._scheduled(situation, release, job) or job)
+        if jobs:
+            router._batch = RouteBatch(charges_of(situation.state, lenders), tuple(jobs))
+            router._answers = yield ForJob(router._batch)
+        return router
 
     def propose(
         self, situation: Situation, deployment: Deployment
@@ -474,24 +520,30 @@ class Router:
         release = state.release(serial)
         if release is None:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
-        job = route_job(situation, deployment, release)
+        unscheduled = route_job(situation, deployment, release)
+        job = self._scheduled(situation, release, unscheduled) or unscheduled
         routing = yield from self._route_with_cells(situation, release, job)
-        first_tags = _allocate_tags(situation, deployment, routing)
-        # A detour with fewer backups is better than none. It lasts only until something returns.
-        while isinstance(first_tags, Refusal) and (
-            job.outage.nodes or job.outage.draining or job.outage.links
-        ):
-            full = job.without_bypasses.union(reason.subjects[0] for reason in first_tags.reasons)
+        if job.is_explicit and self._is_schedule_void(situation, deployment, routing):
+            job = unscheduled
+            routing = yield from self._route_with_cells(situation, release, job)
+        # Routes with fewer backups are better than none, and than a later generation that has no entries.
+        while True:
+            first_tags = _allocate_tags(situation, deployment, routing)
+            shortages = first_tags.reasons if isinstance(first_tags, Refusal) else ()
+            if not job.is_urgent:
+                shortages += unreserved_entries(situation, deployment, release, routing)
+            full = job.without_bypasses.union(reason.subjects[0] for reason in shortages)
             if full == job.without_bypasses:
                 break
             job = replace(job, without_bypasses=full)
             routing = yield from self._route_with_cells(situation, release, job)
-            first_tags = _allocate_tags(situation, deployment, routing)
         if isinstance(first_tags, Refusal):
             return first_tags
         invited = situation.silent_endpoints().intersection(routing.entries)
         routing = _with_silent_ports_stranded(routing, release, invited)
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
+        is_makeshift = bool(borrows_from or job.without_bypasses or job.is_explicit)
+        is_makeshift |= schedule.is_displaced(situation, release, unscheduled)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
         return Generation(
             number=state.next_serial(),
@@ -499,10 +551,8 @@ class Router:
             release=release.serial,
             routing=routing,
             first_tags=first_tags,
-            hosts=job.hosts,
-            missing=_missing(
-                situation, release, routing, is_makeshift=bool(borrows_from or job.without_bypasses)
-            ),
+            hosts=unscheduled.hosts,
+            missing=_missing(situation, release, routing, is_makeshift=is_makeshift),
             created_s=now_s,
             waits=waits,
             silent_waits=silent_waits,
@@ -510,6 +560,26 @@ class Router:
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
         )
+
+    def _scheduled(self, situation: Situation, release: Release, job: RouteJob) -> RouteJob | None:
+        """Return the job that lays the schedule's routes instead, if any. A repair takes what it can."""
+        state = situation.state
+        if not (self._step or job.deployment in state.resting):
+            return None
+        current = state.current(job.deployment)
+        if job.is_urgent or (current and is_hit(situation, current)):
+            return None
+        routes = schedule.routes_to_follow(situation, release, job, self._step)
+        return schedule.along(job, routes) if routes else None
+
+    def _is_schedule_void(self, situation: Situation, deployment: Deployment, routing: Routing) -> bool:
+        """Say whether the schedule's routes have a lasting flaw, which only a failure can cause."""
+        if self._step:
+            return False
+        if routing.stranded or _unrouted_hand_overs(routing):
+            return True
+        is_in_passing = self._may_wait and not rest.are_routes_at_rest(situation, besides=deployment.id)
+        return is_overloaded(routing) and not is_in_passing
 
     def _route_with_cells(self, situation: Situation, release: Release, job: RouteJob) -> Procedure[Routing]:
         """Route a job. A register that could not be handed over stays where it is, or else gets no owner."""
@@ -581,6 +651,7 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,
+        side_paths=release.placement.side_paths,
     )
 
 
@@ -642,6 +713,22 @@ def _missing(
     for port in ports:
         usual.update((port.endpoint, *situation.fabric.endpoints[port.endpoint].switches))
     return (away & usual).union(link for link in hold_downs if link_ends(link) <= usual)
+
+
+def unreserved_entries(
+    situation: Situation, deployment: Deployment, release: Release, routing: Routing
+) -> tuple[Reason, ...]:
+    """List the nodes on which routes, if they lasted, would take the entries of some next generation."""
+    reserved, reasons = charge_for(release).route_entries, []
+    beyond = {node: GENERATIONS * count for node, count in lasting_entries(routing).items()}
+    beyond = {node: count for node, count in beyond.items() if count > reserved.get(node, 0)}
+    others = others_of(charges_of(situation.state), deployment.id).route_entries if beyond else {}
+    for node, count in beyond.items():
+        free = max(0, most_route_entries(situation.fabric, node) - others.get(node, 0))
+        if count > free:
+            message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."
+            reasons.append(Reason("route_entries", message, count, free, subjects=(node,)))
+    return tuple(reasons)
 
 
 def _allocate_tags(

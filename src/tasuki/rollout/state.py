@@ -8,7 +8,7 @@ from functools import cached_property
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Preset, Run
-from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing
+from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing, SidePaths
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
 from tasuki.rollout.lifecycle import AdminState
@@ -151,6 +151,26 @@ class Release:
         """The switches that its packets and register writes cross while nothing is away."""
         paths = [route.path for route in self.placement.routes if route.share]
         return frozenset[str]().union(*paths, *self.placement.load)
+
+
+@dataclass(frozen=True, slots=True, weakref_slot=True)
+class ExplicitRoutes:
+    """All the paths of a routing that load a link, so that it can be laid again with no search.
+
+    `shape` names the chain that it is for, and `hosts` are the copies that it uses. The switches
+    `without_bypasses` have route entries for no more than these paths.
+    """
+
+    shape: str
+    hosts: tuple[tuple[str, ...], ...]
+    routes: tuple[Route, ...]
+    side_paths: SidePaths
+    load: Load
+    without_bypasses: frozenset[str] = frozenset()
+
+
+Step = tuple[ExplicitRoutes, ...]
+"""Detours that fit together, for every release that may have to leave a switch so that it can be loaded."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -440,6 +460,7 @@ class State:
     `serial` is the last number given to anything, and the revision of every node's config.
     `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
     `saved_cells` has the registers that a planned stop saved, until a generation has taken them over.
+    `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
     """
 
     serial: int = 0
@@ -457,6 +478,8 @@ class State:
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
     saved_cells: dict[str, Preset] = field(default_factory=dict)
+    steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
+    resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)
     machines: dict[str, Machine] = field(default_factory=dict)
 
@@ -585,7 +608,17 @@ class State:
 
 
 TABLES = tuple(f.name for f in fields(State) if f.name != "serial")
-OUTLINED_TABLES = ("deployments", "releases", "generations", "nodes", "hold_downs", "maintenance", "tenants")
+OUTLINED_TABLES = (
+    "deployments",
+    "releases",
+    "generations",
+    "nodes",
+    "hold_downs",
+    "maintenance",
+    "tenants",
+    "steps",
+    "resting",
+)
 _NEVER_SEEN = Node()
 
 

@@ -12,16 +12,30 @@ from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase, Pipeline
-from tasuki.place import Routing
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
-from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments, wanted_when_empty
-from tasuki.rollout.routes import Router, harm, install, lent_releases, needless_harm, route_job
+from tasuki.rollout.room import (
+    Wanted,
+    lasting_entries,
+    stale_switches,
+    wanted_by,
+    wanted_segments,
+    wanted_when_empty,
+)
+from tasuki.rollout.routes import (
+    Router,
+    harm,
+    install,
+    lent_releases,
+    needless_harm,
+    route_job,
+    unreserved_entries,
+)
 from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Deployment, Release, Stage, State
+from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step
 
 # Switches that are out of service, or on their way
 
@@ -430,7 +444,10 @@ def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
 
 
 def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: bool) -> Procedure[Situation]:
-    """Claim all these switches at once, or else each half of them, down to single ones that are blocked."""
+    """Claim all these switches at once, or else each half of them, down to single ones that are blocked.
+
+    The last resort for a single one is its step of the schedule.
+    """
     if not switches:
         return situation
     attempt = partial(_try_claiming, situation, switches, allow_drops=allow_drops)
@@ -441,6 +458,12 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
         if harmed:
             # Another's detour may have taken the only room that this one could use.
             trial, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
+    for step in situation.state.steps.get(switches[0], ()) if len(switches) == 1 else ():
+        if reasons:
+            lenders = _waiting_for(situation, switches[0])
+            scheduled, flaws, _ = yield from attempt(lenders=lenders, step=step)
+            if not flaws:
+                trial, reasons = scheduled, ()
     may_pass = bool(reasons)
     if not (reasons := reasons or (yield from _lasting_harm(trial, switches, allow_drops=allow_drops))):
         return _begin_draining(trial, switches)
@@ -495,12 +518,13 @@ def _lasting_harm(
     return _reserve(trial, (yield from in_worker(trial, rehearsing, is_the_planners=True)))
 
 
-def _reserve(situation: Situation, verdict: Refusal | Mapping[int, Routing]) -> tuple[Reason, ...]:
-    """Reserve the detours that the rehearsal of a drain has found, or else return its reasons."""
+def _reserve(situation: Situation, verdict: Refusal | rehearsal.Rehearsed) -> tuple[Reason, ...]:
+    """Store the detours and the schedule that the rehearsal of a drain has found, or return its reasons."""
     if isinstance(verdict, Refusal):
         return verdict.reasons
-    for serial, detour in verdict.items():
+    for serial, detour in verdict.detours.items():
         situation.state.releases[serial] = situation.state.releases[serial].with_detour(detour)
+    verdict.schedule.put_into(situation.state)
     return ()
 
 
@@ -511,6 +535,7 @@ def _try_claiming(
     allow_drops: bool,
     lenders: frozenset[int] = frozenset(),
     first: str | None = None,
+    step: Step = (),
 ) -> Procedure[tuple[Situation, tuple[Reason, ...], str | None]]:
     """Claim switches in a new draft, with routes around them for all that cross them, `first` before others.
 
@@ -522,7 +547,7 @@ def _try_claiming(
         trial.update_node(switch, blocked=())
     state = trial.state
     crossing = sorted(_crossing(state, switches), key=lambda deployment: deployment.id != first)
-    router = yield from Router.prepared(trial, crossing, lenders)
+    router = yield from Router.prepared(trial, crossing, lenders, step=step)
     for deployment in crossing:
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
         reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
@@ -570,13 +595,25 @@ def _detour(
         return reasons
     if reasons := custody.pinned_by(trial, current, after, switches):
         return reasons
-    install(state, after)
     release, crossed = state.release(after.release), sorted(before.routing.carrying & switches)
+    is_to_last = not switches.isdisjoint(state.under_maintenance())
+    if release and is_to_last and (reasons := _takes_more_entries(trial, deployment, release, before, after)):
+        return reasons
+    install(state, after)
     if release and crossed:
         note_detour(trial, deployment.id, crossed)
         details = {"deployment": deployment.id, "version": release.version, "switches": tuple(crossed)}
         trial.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
     return ()
+
+
+def _takes_more_entries(
+    situation: Situation, deployment: Deployment, release: Release, before: Generation, after: Generation
+) -> tuple[Reason, ...]:
+    """List the nodes on which a detour grows into the entries that a later generation will need."""
+    old, new = lasting_entries(before.routing), lasting_entries(after.routing)
+    shortages = unreserved_entries(situation, deployment, release, after.routing)
+    return tuple(each for each in shortages if new[each.subjects[0]] > old.get(each.subjects[0], 0))
 
 
 def _block(situation: Situation, switch: str, reasons: tuple[Reason, ...], *, may_pass: bool = False) -> None:

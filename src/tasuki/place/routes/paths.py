@@ -192,6 +192,16 @@ class Pathfinder:
                 self.remember(near)
         return near
 
+    def take_again(self, path: Path, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
+        """Gives an earlier path back if it has these ends, is intact, and has room for this load."""
+        if not path or (path[0], path[-1]) != (start, goal) or not self.is_intact(path):
+            return None
+        has_room = ledger.admits(mbps, Margin(), {})
+        if has_room and not all(map(has_room, pairwise(path))):
+            return None
+        self.remember(path)
+        return path
+
     def find_with_room(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
         """A path that spares the others' backups, or else one with room for this load, or else any."""
         for margin in (SPARING, Margin()):

@@ -103,14 +103,17 @@ def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
 
 
 def replicate(
-    finder: Pathfinder, ledger: Ledger, segment: ChainSegment, hosts: Hosts, mbps: float
+    finder: Pathfinder, ledger: Ledger, segment: ChainSegment, hosts: Hosts, mbps: float, known: Path
 ) -> tuple[list[Stream], Loads]:
-    """Routes the owner's writes and the witness as far apart as can be. Returns them with their load."""
+    """Routes the owner's writes and the witness as far apart as can be. Returns them with their load.
+
+    The writes keep to the `known` path if they can.
+    """
     load: Loads = {}
     if hosts.standby is None:
         return [], load
     ends = hosts.active[0], hosts.standby
-    writes = finder.find_with_room(*ends, ledger, mbps)
+    writes = finder.take_again(known, *ends, ledger, mbps) or finder.find_with_room(*ends, ledger, mbps)
     if writes is None:
         return [], load
     add_load(load, writes, mbps)

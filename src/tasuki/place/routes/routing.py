@@ -3,7 +3,18 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from tasuki.fabric import Reason
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy, Outage, PickUp, Placed, Route, Routing
+from tasuki.place.model import (
+    TOLERANCE_MBPS,
+    Chain,
+    Load,
+    Occupancy,
+    Outage,
+    PickUp,
+    Placed,
+    Route,
+    Routing,
+    SidePaths,
+)
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
 from tasuki.place.routes.backups import Protector
@@ -37,6 +48,7 @@ def route(
     with_backups: bool = True,
     without_bypasses: frozenset[str] = frozenset(),
     reserved: Load | None = None,
+    side_paths: SidePaths | None = None,
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
@@ -47,16 +59,19 @@ def route(
     cannot be installed, but has the same `load`, and the same flaws in all else. No bypass crosses the
     switches `without_bypasses`, which have no entries to spare, even if a hop then has no backup.
     Packets that need another pass go back within the placement's `reserved` load, if they can.
+    They and the writes of registers keep to the `side_paths` that are usable, as packets do to `primary`.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
     # A detour that fits beside the primary paths can be entered, and left, one port at a time.
     draft = _Draft(view, chain, hosts, occupancy, holders, reserved, unsettled)
-    draft.lay(primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic))
+    draft.lay(
+        primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic), side=side_paths
+    )
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
         draft = _Draft(view, chain, hosts, occupancy, holders, reserved, unsettled)
-        draft.lay(primary_paths, known=primary_paths, before={})
+        draft.lay(primary_paths, known=primary_paths, before={}, side=side_paths)
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
 
@@ -109,6 +124,7 @@ class _Draft:
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
         self._finder = Pathfinder(view, chain, occupancy)
         self._streams: list[Stream] = []
+        self._writes: list[Path] = []
         self._load: Loads = {}
         self.ecmp_paths: list[EcmpPath] = []
         self._ways_back: list[Path | None] = []
@@ -124,8 +140,10 @@ class _Draft:
         known: Iterable[EcmpPath],
         before: Mapping[int, Load],
         max_hops: int | None = None,
+        side: SidePaths | None = None,
     ) -> None:
         """Lays all that carries load while nothing fails."""
+        side = side or SidePaths()
         for path in (path for ecmp_path in known for path in ecmp_path.paths()):
             if self._finder.is_intact(path):
                 self._finder.remember(path)
@@ -135,24 +153,28 @@ class _Draft:
             self._finder.footprint.update(self._view.beside(endpoint))
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ports_before = {port: load for port, load in before.items() if port != WRITES}
-        self._replicate(ledger, ports_before, before.get(WRITES, {}))
+        self._replicate(ledger, ports_before, before.get(WRITES, {}), side.writes)
         layer = EcmpRouter(
             self._finder, ledger, self._traffic, [hosts.active for hosts in self._hosts], max_hops
         )
         self.ecmp_paths = layer.lay(kept, ports_before)
         for ecmp_path in self.ecmp_paths:
             self._charge(ecmp_path.load(self._traffic))
-        self._ways_back = [self._lay_way_back(ledger, ecmp_path) for ecmp_path in self.ecmp_paths]
+        known_ways = {port: iter(side.ways_back.get(port, ())) for port in self._traffic.endpoints}
+        for ecmp_path in self.ecmp_paths:
+            self._ways_back.append(
+                self._lay_way_back(ledger, ecmp_path, next(known_ways[ecmp_path.port], ()))
+            )
 
-    def _lay_way_back(self, ledger: Ledger, ecmp_path: EcmpPath) -> Path | None:
+    def _lay_way_back(self, ledger: Ledger, ecmp_path: EcmpPath, known: Path) -> Path | None:
         """Routes the packets that need another pass, from the path's last host to its first."""
         if self._chain.passes == 1:
             return None
         ends = ecmp_path.hosts()[-1], ecmp_path.hosts()[0]
         mbps = ecmp_path.share * self._traffic.sent_mbps[ecmp_path.port] * (self._chain.passes - 1)
-        way_back = self._find_reserved(*ends, ledger, mbps) or self._finder.find_with_room(
-            *ends, ledger, mbps
-        )
+        way_back = self._finder.take_again(known, *ends, ledger, mbps)
+        way_back = way_back or self._find_reserved(*ends, ledger, mbps)
+        way_back = way_back or self._finder.find_with_room(*ends, ledger, mbps)
         load: Loads = {}
         add_load(load, way_back or (), mbps)
         self._charge(load)
@@ -171,13 +193,17 @@ class _Draft:
 
         return self._finder.find(start, goal, admits=admits)
 
-    def _replicate(self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load) -> None:
+    def _replicate(
+        self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load, known: Sequence[Path]
+    ) -> None:
         """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
         for load in ports_before.values():
             ledger.add(load)
-        for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
+        known = known or [()] * len(self._hosts)
+        for segment, hosts, path in zip(self._chain.segments, self._hosts, known, strict=True):
             mbps = registers.writes_mbps(segment, self._traffic)
-            streams, load = registers.replicate(self._finder, ledger, segment, hosts, mbps)
+            streams, load = registers.replicate(self._finder, ledger, segment, hosts, mbps, path)
+            self._writes.append(streams[0].path if streams else ())
             self._streams += streams
             self._charge(load)
             ledger.add(load)
@@ -239,7 +265,15 @@ class _Draft:
             ),
             warnings=tuple(warnings),
             copiers=graph.hosts_of({i for i, each in enumerate(self._chain.segments) if each.makes_copies}),
+            side_paths=self._side_paths(),
         )
+
+    def _side_paths(self) -> SidePaths:
+        ways_back: dict[int, tuple[Path, ...]] = {}
+        for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):
+            if self._chain.passes > 1:
+                ways_back[ecmp_path.port] = (*ways_back.get(ecmp_path.port, ()), way_back or ())
+        return SidePaths(tuple(self._writes) if any(self._writes) else (), ways_back)
 
     def _missing_ways_back(self) -> Iterator[Reason]:
         for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):

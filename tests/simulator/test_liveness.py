@@ -1,0 +1,12 @@
+"""Each single operation comes to rest by itself."""
+
+import pytest
+
+from tests.simulator.liveness import PatientWorld
+
+
+@pytest.mark.parametrize(
+    "seed", [*range(12), pytest.param(64, id="a detour takes its own successor's entries")]
+)
+def test_every_edit_goes_live_and_every_drain_ends(seed):
+    PatientWorld.of(seed).run()
