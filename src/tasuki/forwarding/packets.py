@@ -51,6 +51,11 @@ STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 4, 256
 MOST_EXCESS_S = 0.1
 # And one segment gets this long in a *turn*. Its further packets go to this outlet unrun, just as they came.
 MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
+# While a node is behind, a segment may also run only that much longer than this for each of its bytes. Else
+# it could take a little from every turn, and so keep a fast link from ever being caught up with.
+RUN_S_PER_BYTE = 16e-9
+RELEASED = 0
+"""The link by which held packets come back into the loop."""
 # Copies of the frames that a segment has made too large for their link, and of those that enter so large that
 # this may happen. The first takes no more once it has so many bytes, and the second may wait until it has.
 GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
@@ -261,6 +266,7 @@ class PacketLoop:
         self.excess_s = 0.0  # The time that segments have spent on excess since the node last caught up.
         self.is_behind = False  # Set while some link has more waiting than was read.
         self._turn_s: defaultdict[int, float] = defaultdict(float)  # By the runner's `id`.
+        self._debt_s: defaultdict[int, float] = defaultdict(float)  # Since the node last caught up.
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
@@ -309,7 +315,7 @@ class PacketLoop:
             else:
                 self._counts[tag, Event.ARRIVED + link] += 1
                 self._show_queues(rule, link)
-                self._pass(tag, rule, _Packet(packet, mark, self._received_markers[link].get(tag, 0)))
+                self._pass(tag, rule, link, _Packet(packet, mark, self._received_markers[link].get(tag, 0)))
 
     def enter(self, datagrams: Records, /) -> None:
         """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag.
@@ -361,6 +367,8 @@ class PacketLoop:
         """Gives every segment its time again, unless later packets would then overtake deferred ones."""
         if not self.has_deferred():
             self._turn_s.clear()
+            if not self.is_behind:
+                self._debt_s.clear()
 
     def has_deferred(self) -> bool:
         return DEFERRED_OUTLET in self.outlets
@@ -423,12 +431,12 @@ class PacketLoop:
             for port, exit_ in rule.exits.items():
                 rule.runner.set_queue(port, self.queue_between(link, exit_.outlet) if exit_ else Queue())
 
-    def _pass(self, tag: int, rule: Rule, packet: _Packet) -> None:
+    def _pass(self, tag: int, rule: Rule, link: int, packet: _Packet) -> None:
         if rule.runner is None:
             self._leave(tag, 0, rule.exits.get(0), packet)
         elif packet.mark and (rule.sheds_excess or self.excess_s > MOST_EXCESS_S):
             self._counts[tag, Event.OVER_DEMAND] += 1
-        elif rule.may_defer and self._turn_s[id(rule.runner)] > MOST_RUN_S:
+        elif rule.may_defer and self._is_out_of_time(id(rule.runner), link):
             self._append(tag, 0, Exit(DEFERRED_OUTLET, tag), packet)
         elif (revision := rule.runner.meet(packet.revision, rule.in_port != PASS_PORT)) is None:
             self._counts[tag, Event.TOO_LATE] += 1
@@ -436,8 +444,12 @@ class PacketLoop:
             started_s = self._cpu_clock()
             self._run(tag, rule, rule.runner, packet._replace(revision=revision))
             if rule.may_defer and (run_s := self._cpu_clock() - started_s):
-                self._turn_s[id(rule.runner)] += run_s
+                self._turn_s[key := id(rule.runner)] += run_s
+                self._debt_s[key] = max(self._debt_s[key] + run_s - len(packet.frame) * RUN_S_PER_BYTE, 0)
                 self._counts[tag, Event.RUN_US] += round(run_s * 1e6)
+
+    def _is_out_of_time(self, runner: int, link: int) -> bool:
+        return self._turn_s[runner] > MOST_RUN_S or (link != RELEASED and self._debt_s[runner] > MOST_RUN_S)
 
     def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
         """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""

@@ -303,6 +303,20 @@ def test_excess_gets_no_more_time_until_a_link_that_is_behind_has_been_caught_up
     assert counts_of(bench.loop)[TAG, Event.RAN] == 1
 
 
+def test_a_segment_that_takes_a_little_of_every_read_is_deferred_while_its_link_is_behind(new_bench):
+    bench = new_bench()
+    bench.far_ends[IN].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
+    bench.loop.set_rule(9, Rule(frozenset({IN}), {}, slow_runner(), may_defer=True))
+    mixture = packets(samples.frame(rest=bytes(1400)), tag=9) + packets(*[bytes(1400)] * 30, tag=TAG + 1)
+    for _ in range(2000):
+        while unread_bytes(bench) < 256 << 10:
+            bench.far_ends[IN].sendall(mixture)
+        bench.datapath.poll()
+        if bench.loop.has_deferred():
+            break
+    assert bench.loop.has_deferred()
+
+
 def test_a_segment_that_is_out_of_time_defers_its_packets_in_order_and_others_go_on(new_bench):
     bench, bodies = new_bench(), [samples.frame(rest=bytes([number]) * 1400) for number in range(100)]
     bench.loop.set_rule(9, Rule(frozenset({IN}), {}, slow_runner(), may_defer=True))

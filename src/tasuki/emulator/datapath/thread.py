@@ -98,8 +98,8 @@ class PythonDatapath:
         shared.read_clock()
         if not shared.loop.is_behind:
             shared.loop.excess_s = 0
-        shared.loop.is_behind = False
         shared.loop.begin_turn()
+        shared.loop.is_behind = False
         for socket, events in shared.epoll.poll(0):
             shared.handlers[socket](events)
         for intake in self._intakes.values():

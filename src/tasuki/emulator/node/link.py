@@ -37,7 +37,6 @@ class Link:
         self._datapath = datapath
         self._capacity = capacity
         self._backlog = Backlog()
-        self._complaints: list[Complaint] = []
         datapath.add_link(self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes)
 
     def resize(self, capacity: Capacity) -> None:
@@ -74,7 +73,7 @@ class Link:
         for tap in self.taps:
             tap(sent, records)
 
-    def flush(self, outbox: Outbox, now: float) -> float:
+    def flush(self, outbox: Outbox) -> float:
         """Sends what may be sent, and raises OSError if the session has died.
 
         Returns how long until capacity allows more, or 0 if it is no obstacle.
@@ -90,17 +89,15 @@ class Link:
             if not outbox:
                 break
             credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
-        if outbox.size_bytes > MOST_QUEUED_BYTES:
-            self._machine.shed(self.neighbour, MOST_QUEUED_BYTES)
         self._datapath.set_queue(self.number, bool(outbox), outbox.packet_bytes)
         wait_s = max(1 - credit_bytes, 0) / self._capacity.bytes_per_s if outbox else 0
-        self._complaints += self._backlog.look(outbox, self._capacity, now)
         return min(wait_s, _LONGEST_WAIT_S)
 
-    def take_complaints(self) -> list[Complaint]:
-        """Returns the deployments that are to send less, as `flush` has found."""
-        complaints, self._complaints = self._complaints, []
-        return complaints
+    def bound(self, outbox: Outbox, now: float) -> list[Complaint]:
+        """Keeps the outbox within its memory. Returns the deployments that are to send less."""
+        if outbox.size_bytes > MOST_QUEUED_BYTES:
+            self._machine.shed(self.neighbour, MOST_QUEUED_BYTES)
+        return self._backlog.look(outbox, self._capacity, now)
 
     def _take(self, credit_bytes: float, usable_bytes: float) -> list[Batch | Message]:
         return self._machine.take(self.neighbour, usable_bytes, min(credit_bytes, _MOST_WRITTEN_BYTES))

@@ -167,11 +167,12 @@ class Links:
             self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
 
     def _flush(self, link: Link) -> None:
+        outbox, wait_s = self._machine.waiting[link.neighbour], 0.0
         if link.session is None:
             self._dial(link)
-            return
-        wait_s = link.flush(self._machine.waiting[link.neighbour], time.monotonic())
-        for deployment, severity, stood_s in link.take_complaints():
+        else:
+            wait_s = link.flush(outbox)
+        for deployment, severity, stood_s in link.bound(outbox, time.monotonic()):
             send_notices(self._directory, self._machine.routes_of(deployment), stood_s, severity)
         if wait_s and not self._next_credit:
             self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)

@@ -23,6 +23,7 @@ from tasuki.forwarding.packets import (
     MAY_GROW_OUTLET,
     MOST_EXCESS_S,
     ORIGIN_BYTES,
+    RELEASED,
     SAMPLES_OUTLET,
     STRAYS_OUTLET,
     TAGS,
@@ -53,8 +54,6 @@ _OWN = TAGS
 # The one at `_HOSTS + tag` takes a `Deliver` entry's packets out of the fabric.
 _HOSTS = _OWN + TAGS
 _NO_ROUTE = _HOSTS + TAGS
-# The link by which held packets come back into the loop.
-_RELEASED = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,7 +128,7 @@ class Traffic:
 
     def add_link(self, neighbour: str, most_bytes: int, mbps: float | None) -> None:
         """`most_bytes` is the largest packet that the link takes, less the tag."""
-        link = self.links.setdefault(neighbour, _RELEASED + 1 + len(self.links))
+        link = self.links.setdefault(neighbour, RELEASED + 1 + len(self.links))
         self._neighbours[link], self._most_bytes[neighbour] = neighbour, most_bytes
         self._mbps[neighbour] = mbps
 
@@ -157,7 +156,7 @@ class Traffic:
         """Sets an entry's rule for its present sources, hops and hold."""
         action = vertex.entry.action
         senders = set(vertex.sources) - vertex.generation.dead
-        sources = frozenset([_RELEASED, *(self.links[sender] for sender in senders)])
+        sources = frozenset([RELEASED, *(self.links[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex, action)
         elif vertex.holding or vertex.is_deposed or vertex.lacks_cells:
@@ -262,7 +261,7 @@ class Traffic:
 
     def _put_back(self, batch: Batch) -> int:
         """Gives packets to the loop again, each at the revision that it had. Returns their size."""
-        self.loop.process(_RELEASED, self.loop.with_markers(_RELEASED, *batch))
+        self.loop.process(RELEASED, self.loop.with_markers(RELEASED, *batch))
         return len(batch.records)
 
     def send_buffered(self, place: NoRoute) -> None:
@@ -641,7 +640,7 @@ class Traffic:
             return
         self._entrances[key] = vertex
         if isinstance(key, str):
-            self.loop.set_rule(vertex.tag, Rule(frozenset([_RELEASED]), self._exits(vertex)))
+            self.loop.set_rule(vertex.tag, Rule(frozenset([RELEASED]), self._exits(vertex)))
             return
         rule = IngressRule(
             vertex.tag,

@@ -77,8 +77,8 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     read_clock(self);
     if (!self->loop->is_behind)
         self->loop->excess_s = 0;
-    self->loop->is_behind = false;
     loop_begin_turn(self->loop);
+    self->loop->is_behind = false;
     for (int i = 0; i < count; i++)
         serve_event(self, events[i]);
     FOR_EACH(Intake, intake, self->intakes)

@@ -1,10 +1,10 @@
 /* The twin of tasuki.forwarding.packets.PacketLoop, which is the one to read first. */
 #include "loop.h"
 
-enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
+enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14, RELEASED = 0 };
 enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
 enum { SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
-static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, BURST_S = 1, MOST_SAVED_S = 600;
+static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, RUN_S_PER_BYTE = 16e-9, BURST_S = 1, MOST_SAVED_S = 600;
 /* A run that seems to have taken longer may have lost its core on the way. */
 static const double SURELY_RUN_S = 0.0005;
 
@@ -123,7 +123,7 @@ typedef struct {
     Packet packets[LANES];
     Rule *rules[LANES];
     u16 marks[LANES];
-    size_t count, excess_count;
+    size_t count, excess_count, bytes;
     u64 revision;
     double cpu_s; /* the thread's processor time when that was last read, or 0 */
 } Gathered;
@@ -142,10 +142,12 @@ static double wall_clock(void) {
 
 void loop_begin_turn(Loop *self) {
     self->turn += !self->has_deferred;
+    self->spell += !self->has_deferred && !self->is_behind;
 }
 
-static inline bool is_out_of_time(Loop *self, Rule *rule) {
-    return rule->may_defer && rule->machine->turn == self->turn && rule->machine->turn_s > MOST_RUN_S;
+static inline bool is_out_of_time(Loop *self, Machine *machine, i64 link) {
+    return (machine->turn == self->turn && machine->turn_s > MOST_RUN_S) ||
+           (link != RELEASED && machine->spell == self->spell && machine->debt_s > MOST_RUN_S);
 }
 
 /* Runs are timed by the wall clock, since the processor's takes a system call. That only checks long ones. */
@@ -155,7 +157,7 @@ static double start_timing(Gathered *gathered) {
     return wall_clock();
 }
 
-static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double started_at) {
+static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double started_at, size_t bytes) {
     double run_s = wall_clock() - started_at;
     if (run_s > SURELY_RUN_S) {
         double before_s = gathered->cpu_s;
@@ -164,7 +166,9 @@ static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double start
     }
     Machine *machine = rule->machine;
     machine->turn_s = (machine->turn == self->turn ? machine->turn_s : 0) + run_s;
+    machine->debt_s = Py_MAX((machine->spell == self->spell ? machine->debt_s : 0) + run_s - bytes * RUN_S_PER_BYTE, 0);
     machine->turn = self->turn;
+    machine->spell = self->spell;
     if (rule->may_defer)
         rule->counts[RUN_US] += run_s * 1e6 + 0.5;
 }
@@ -178,8 +182,8 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
         self->excess_s += cpu_clock() - started_s;
     for (size_t lane = 0; lane < gathered->count; lane++)
         leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane], gathered->revision);
-    charge_time(self, gathered, gathered->rules[0], started_at);
-    gathered->count = gathered->excess_count = 0;
+    charge_time(self, gathered, gathered->rules[0], started_at, gathered->bytes);
+    gathered->count = gathered->excess_count = gathered->bytes = 0;
     self->ran = true;
 }
 
@@ -301,7 +305,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
     clock_gettime(CLOCK_MONOTONIC, &now);
     const u64 now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
     Gathered gathered;
-    gathered.count = gathered.excess_count = gathered.cpu_s = 0;
+    gathered.count = gathered.excess_count = gathered.bytes = gathered.cpu_s = 0;
     Markers *markers = markers_of(self, link);
     Rule *shown = NULL; /* the one whose queues a machine was last given */
     Frame frame;
@@ -321,7 +325,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
             count(self, rule, OVER_DEMAND);
             continue;
         }
-        if (rule->machine && is_out_of_time(self, rule)) {
+        if (rule->machine && rule->may_defer && is_out_of_time(self, rule->machine, link)) {
             put_out(self, rule, &(Exit){.outlet = DEFERRED_OUTLET, .tag = rule->tag}, frame, tag & EXCESS, revision);
             self->has_deferred = true;
             continue;
@@ -347,10 +351,11 @@ void loop_process(Loop *self, i64 link, Frame records) {
         if (rule->machine->waiting_copies) {
             double started_at = start_timing(&gathered);
             run_with_copies(self, rule, frame, tag & EXCESS, revision, now_us);
-            charge_time(self, &gathered, rule, started_at);
+            charge_time(self, &gathered, rule, started_at, frame.length);
             continue;
         }
         gathered.revision = revision;
+        gathered.bytes += frame.length;
         gathered.excess_count += tag >= EXCESS;
         gathered.packets[gathered.count] = (Packet){.port = rule->in_port, .frame = frame};
         gathered.marks[gathered.count] = tag & EXCESS;

@@ -44,7 +44,7 @@ typedef struct {
     i64 most_carried_bytes;
     i64 stray_room_bytes; /* While there is any, datagrams of unknown VNIs are put out, and not dropped. */
     double excess_s; /* The time that segments have spent on excess since the node last caught up. */
-    u64 turn;
+    u64 turn, spell; /* A spell of turns lasts until the node has caught up. */
     bool has_deferred;
     bool is_behind; /* Set while some link has more waiting than was read. */
     bool ran;       /* Set when a segment runs. */

@@ -109,8 +109,8 @@ typedef struct {
     u64 *waiting_copies;                 /* NULL unless it has a table that fans out. */
     Region queues;                       /* A `Queue` for each port, or empty if it reads none. */
     Allowance allowance;
-    u64 turn;      /* the loop's turn in which it last ran */
-    double turn_s; /* and for how long */
+    u64 turn, spell;       /* those of the loop in which it last ran */
+    double turn_s, debt_s; /* its time in that turn, and in that spell beyond what its bytes have earned */
 } Machine;
 
 typedef struct {
