@@ -1,6 +1,6 @@
 # A moved varbit killed simple_switch
 
-**How it showed.** A segment died of SIGFPE when a packet without the header followed one with it. Segments could also disagree about a frame whose parser reads an absent header.
+**How it showed.** A segment died of SIGFPE when a packet without the header followed one with it. A review also saw segments disagree about a frame whose parser reads an absent header, which the test here does not bring about on `simple_switch`.
 
 **Cause.** `simple_switch` leaves an earlier packet's values in an invalid header.
 

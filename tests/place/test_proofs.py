@@ -3,11 +3,14 @@
 import time
 from dataclasses import replace
 
+import pytest
+
 from tasuki import p4
 from tasuki.fabric import Refusal
 from tasuki.place import Network, Occupancy, Placement, first_limits, place
 from tasuki.split import Split, split
 from tasuki.workload import RMT
+from tests.place import needless
 from tests.place.chains import FORWARD_ONLY, chain_of, graph_fabric, segment
 from tests.support.programs import samples
 from tests.support.programs.samples import OUT, A, B
@@ -62,3 +65,8 @@ def test_a_switch_that_only_a_bypass_would_cross_causes_no_refusal():
     fabric = graph_fabric("w-h h-m m-e h-t t-e", {"west": "w", "east": "e"}, mbps=1000, models=models)
     chain = chain_of([segment("only")], ["west", "east"] * 12, pairs=[(1, 2)], copies=1)
     assert isinstance(place(Network(fabric), chain, Occupancy()), Placement)
+
+
+@pytest.mark.xfail(reason="The searches are bounded, and miss a few placements on nearly full fabrics.")
+def test_no_refusal_is_needless_where_moving_the_others_would_make_room():
+    assert not [verdict for verdict in needless.play(35) if verdict.has_placement and not verdict.was_placed]

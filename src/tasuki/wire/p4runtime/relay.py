@@ -142,8 +142,11 @@ class Relay:
         self._searching = asyncio.Lock()
         self._watching: asyncio.Task[None] | None = None
         self._sessions: set[_Session] = set()
+        self._is_closed = False
 
     def close(self) -> None:
+        """End its calls. One that is cancelled as its connection closes sees only the lost connection."""
+        self._is_closed = True
         if self._leader:
             self._lose(self._leader)
 
@@ -246,6 +249,8 @@ class Relay:
 
     async def _find_leader(self, metadata: Metadata) -> _Orchestrator:
         async with self._searching:
+            if self._is_closed:
+                raise GRPCError(Status.CANCELLED, "The controller's connection has ended.")
             if self._leader is None:
                 candidates = [_Orchestrator(each, self._tls, self._users) for each in self._addresses]
                 self._leader = await _first_to_lead(candidates, metadata)
