@@ -1,13 +1,22 @@
 """A planned stop loses no counter and no register, and invents no loss."""
 
+import asyncio
 import signal
 import socket
+import subprocess
+import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import httpx
+
+from tasuki.client import Client
+from tasuki.cluster import RunningCluster
+from tasuki.cluster.service import ask_for_a_stop
+from tasuki.fabric import dump_fabric
 from tests.cluster.test_old_state import FRAME, mark_of
-from tests.support.cluster import RACKS, body, running_rig
+from tests.support.cluster import FABRIC, RACKS, Rig, body, running_rig
 from tests.support.waiting import eventually
 
 
@@ -85,3 +94,38 @@ def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path
         with running_rig(tmp_path) as rig:
             assert mark_of(rig, "app", 100) == 7
             assert rig.cluster.directory().nodes[RACKS[0]].vxlan == before.nodes[RACKS[0]].vxlan
+
+
+async def test_a_stop_is_waited_for_as_long_as_its_leader_works_at_it():
+    probes, is_saved = [], asyncio.Event()
+
+    async def leader(request):
+        if request.url.path != "/readyz":
+            await is_saved.wait()
+            return httpx.Response(204)
+        probes.append(request)
+        if len(probes) == 12:  # They come once a second.
+            is_saved.set()
+        return httpx.Response(200)
+
+    async with httpx.AsyncClient(transport=httpx.MockTransport(leader)) as client:
+        assert await ask_for_a_stop(client, ["http://leader"], patience_s=10) is None
+
+
+def test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop(tmp_path):
+    (fabric := tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
+    tasuki, state = [sys.executable, "-m", "tasuki"], tmp_path / "state"
+    with subprocess.Popen([*tasuki, "up", fabric, "--state", state]) as supervisor:
+        try:
+            eventually((state / "cluster.json").exists)
+            with Client.from_state(state) as client:
+                rig = Rig(RunningCluster(state), client)
+                rig.deploy("app", 100)
+                rig.send(100, FRAME)
+                eventually(lambda: client.registers("app")[0].cells)
+            subprocess.run([*tasuki, "upgrade", "--no-wait", "--state", state], check=True)
+        finally:
+            supervisor.terminate()
+    assert supervisor.returncode == 0
+    with running_rig(state) as rig:
+        assert held_by(rig, "app")[:2] == (1, {3: 7})

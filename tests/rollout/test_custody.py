@@ -3,9 +3,10 @@
 import pytest
 
 from tasuki.forwarding import Export, Forward, Phase
-from tasuki.rollout import AdminState, Totals, intent, maintenance_progress
+from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import fail
+from tests.rollout.test_stops import restart_all, restore, start
 from tests.rollout.test_waits import reprogram, slow_cluster
 
 REGISTER = "a:r0"
@@ -162,3 +163,61 @@ def test_the_death_of_both_holders_is_reported_before_any_packet_comes():
     fail(cluster, holders(cluster), "kill")
     rest(cluster, 15)
     assert losses(cluster)
+
+
+def stop(cluster: Scenario) -> list[str]:
+    """Returns what could not be saved. No packet is sent meanwhile."""
+    ticket = cluster.leader.ask(reconciler.Stop("operator"))
+    while ticket not in cluster.leader.answers:
+        cluster.tick(lambda: None)
+    return cluster.leader.answers[ticket]
+
+
+def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over():
+    cluster = counting_cluster()
+    fail(cluster, between := move_until_ready(cluster), "pause")
+    cluster.tick(cluster.send_packets)
+    assert stop(cluster) == []
+    wake(cluster, *between)
+    restart_all(cluster)
+    expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
+
+
+def test_a_stop_names_the_registers_of_silent_holders_and_saves_them_when_it_is_repeated():
+    cluster = counting_cluster()
+    fail(cluster, paused := holders(cluster), "pause")
+    assert stop(cluster) == [f"the register {REGISTER} on {paused[0]}"]
+    wake(cluster, *paused)
+    rest(cluster, 1)
+    assert stop(cluster) == []
+    restart_all(cluster)
+    expect_counting_to_go_on(cluster)
+
+
+def test_cells_that_a_stop_could_not_save_are_still_there_at_the_start():
+    cluster = counting_cluster()
+    fail(cluster, paused := holders(cluster), "pause")
+    assert stop(cluster)
+    start(cluster)
+    cluster.wait(2)
+    wake(cluster, *paused)
+    expect_counting_to_go_on(cluster)
+
+
+def test_the_cells_that_an_interrupted_stop_loses_are_reported():
+    cluster = counting_cluster()
+    cluster.leader.ask(reconciler.Stop("operator"))
+    while not cluster.leader.state.is_stopped:
+        cluster.leader.work()
+    assert not cluster.leader.state.saved_cells
+    cluster.leader = None
+    restart_all(cluster)
+    cluster.settle()
+    assert losses(cluster) == 1
+
+
+def test_the_cells_that_a_restore_loses_are_reported():
+    cluster = counting_cluster()
+    restore(cluster)
+    assert losses(cluster) == 1

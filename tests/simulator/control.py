@@ -15,8 +15,9 @@ from tasuki.control.domain.assignments import Assignments
 from tasuki.control.domain.holdings import Holdings, routes_of
 from tasuki.emulator.device.arbitration import Client
 from tasuki.errors import NotFoundError, TasukiError
-from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.forwarding import NodeConfig, NodeReport, Page
 from tasuki.rollout import (
+    CellsRead,
     CompileJob,
     Observer,
     ReadCellsJob,
@@ -204,9 +205,20 @@ class Leader:
         if self.rng.random() < self.crash_rate:
             raise LeaderGoneError
 
+    def _read_cells(self, register: str, holders: tuple[str, ...]) -> CellsRead:
+        machines = {}
+        for name in holders:
+            process = self.world.wiring.processes.get(name)
+            if process and not process.paused and process.machine.cells(register):
+                machines[name] = process.machine
+        if not machines:
+            return CellsRead()
+        latest = max(machines.values(), key=lambda machine: machine.stamp(register))
+        return CellsRead((Page(0, 0, latest.cells(register).snapshot()),), frozenset(machines))
+
     def _solve(self, job) -> object:
         if isinstance(job, ReadCellsJob):
-            return {}
+            return {register: self._read_cells(register, each) for register, each in job.holders.items()}
         try:
             return (
                 self.world.compile(job) if isinstance(job, CompileJob) else job.run(self.reconciler.network)
@@ -362,6 +374,8 @@ class Driver:
                 holdings.note_loaded(config, pipeline)
                 return
             contents = {key.digest: b"" for key in holdings.banks_to_add(config, self._routes)}
+            for order in holdings.cells_to_restore(config, self._routes):
+                process.machine.restore_cells(order.register, order.generation, order.page)
             process.apply(holdings.change(config, self._routes, contents))
             holdings.note_written(config, self._routes)
         self._is_written = True

@@ -27,8 +27,8 @@ class Cells:
         self.changed.add(key)
         return self.values[key]
 
-    def preset(self, values) -> None:
-        self.values = {"packets": int.from_bytes(values[0], "little")}
+    def restore(self, page) -> None:
+        self.apply(page.packed)
 
     def snapshot(self) -> bytes:
         return json.dumps(self.values, sort_keys=True).encode()

@@ -18,17 +18,6 @@ STOPS, RESTORES = 0.03, 0.02
 """Chances in each tick. One seed in three has restores."""
 
 
-class ReadingLeader(Leader):
-    def _solve(self, job) -> object:
-        if not isinstance(job, ReadCellsJob):
-            return super()._solve(job)
-        found = {}
-        for register, holders in job.holders.items():
-            for process in filter(None, map(self.world.wiring.processes.get, reversed(holders))):
-                if (cells := process.machine.cells(register)) and not process.paused:
-                    found[register] = preset_of({0: cells.values.get("packets", 0)})
-        return found
-
 
 class RestoredPromises(Promises):
     was_restored = False
@@ -39,7 +28,6 @@ class RestoredPromises(Promises):
 
 
 class StoppingWorld(World):
-    leader_type = ReadingLeader
     promises_type = RestoredPromises
 
     def __init__(self, seed: int, *args, **options) -> None:

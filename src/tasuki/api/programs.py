@@ -140,6 +140,8 @@ class Register(Document):
     size: int
     owner: str | None
     cells: dict[int, Value]
+    next_index: int | None = None
+    """Set if the answer had no room for all the cells. Ask again for this `register`, from that `start`."""
 
 
 class TraceRequest(Input):

@@ -17,6 +17,7 @@ from tasuki.errors import NotFoundError, UnavailableError
 
 READ_TIMEOUT_S = 5.0
 SOLVE_TIMEOUT_S = 180.0
+_STOP_TIMEOUT_S = 3600.0
 PATIENCE_S = 15.0
 """For how long to try again: longer than it takes to elect a new leader."""
 POLL_S = 0.05
@@ -158,7 +159,20 @@ class Client:
         return self._get(api.Counters, "deployments", name, "counters", timeout_s=SOLVE_TIMEOUT_S)
 
     def registers(self, name: str) -> list[api.Register]:
-        return self._get(list[api.Register], "deployments", name, "registers", timeout_s=SOLVE_TIMEOUT_S)
+        """Return every register whole, with as many requests as that takes."""
+
+        def ask(**query: str | int) -> list[api.Register]:
+            path = _path("deployments", name, "registers")
+            return self._ask(list[api.Register], Request("GET", path, SOLVE_TIMEOUT_S, query=query))
+
+        registers = []
+        for part in ask():
+            cells = dict(part.cells)
+            while part.next_index is not None:
+                [part] = ask(register=part.name, start=part.next_index)
+                cells.update(part.cells)
+            registers.append(part.model_copy(update={"cells": cells}))
+        return registers
 
     def trace(self, name: str, packet: api.TraceRequest) -> api.Trace:
         return self._tell(api.Trace, "POST", packet, "deployments", name, "trace")
@@ -301,8 +315,8 @@ class Client:
         return self._transport.send(Request("GET", "/metrics", READ_TIMEOUT_S)).decode()
 
     def stop_cluster(self) -> None:
-        """End all traffic, and return once every counter and register is saved."""
-        self._do("POST", "cluster", "stop")
+        """End all traffic, and save every counter and register. Raises ConflictError for any that was not."""
+        self._transport.send(Request("POST", _path("cluster", "stop"), _STOP_TIMEOUT_S))
 
     def start_cluster(self) -> None:
         self._do("POST", "cluster", "start")

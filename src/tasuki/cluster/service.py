@@ -6,7 +6,7 @@ import os
 import signal
 import ssl
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -43,7 +43,10 @@ _FIRST_REPORT_S = 3.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
 _PLANNED_STOP_S = 15.0
-"""Long enough to elect a leader, and for that one to wait for traffic to come to rest."""
+"""A planned stop is given up after this long with no leader at work on it. That is enough to elect one."""
+_ASK_IF_LEADING_EVERY_S = 1.0
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_CUT_SHORT = "The planned stop was cut short. Registers that it had not saved are lost, and so reported."
 
 log = structlog.get_logger()
 
@@ -74,6 +77,7 @@ class Service:
         self._is_ready = False
         self._last_directory: tuple[Blueprint, Directory] | None = None
         self._told_to_stop = asyncio.Event()
+        self._unsaved: str | None = None
 
     def run(self, blueprint: Blueprint, inheritance: Inheritance | None = None) -> None:
         """With an `inheritance`, the machine's processes are running already."""
@@ -84,9 +88,11 @@ class Service:
                 asyncio.run(self._serve(blueprint, inheritance))
         except* (TasukiError, OSError) as errors:
             raise errors.exceptions[0] from None
+        if self._unsaved:
+            raise TasukiError(self._unsaved)
 
     async def _serve(self, blueprint: Blueprint, inheritance: Inheritance | None) -> None:
-        self._listen_for_stop()
+        self._listen_for_stop(is_running=inheritance is not None)
         is_checked = inheritance is not None or len(blueprint.machines) == 1
         if not is_checked:  # If the others are up, a version that cannot work with them starts nothing.
             async with http_client(blueprint, self._state) as client:
@@ -115,7 +121,8 @@ class Service:
             tasks.create_task(self._trim_logs())
             await self._told_to_stop.wait()
             if len(blueprint.machines) == 1 and self._supervisor.runs(Role.ORCHESTRATOR):
-                await _save_what_switches_hold(self._supervisor.blueprint, self._state)
+                self._unsaved = _CUT_SHORT
+                self._unsaved = await _save_what_switches_hold(self._supervisor.blueprint, self._state)
             raise asyncio.CancelledError  # This ends every task and process, as a second signal does.
 
     def _directory(self) -> Directory:
@@ -151,20 +158,24 @@ class Service:
         await self._supervisor.start_all()
         return tasks
 
-    def _listen_for_stop(self) -> None:
-        """A signal begins a planned stop. One while starting, or a second, ends everything at once."""
+    def _listen_for_stop(self, *, is_running: bool) -> None:
+        """A signal begins a planned stop. One while starting, or a second, ends everything at once.
+
+        A cluster that `is_running` is taken over from an earlier version, which has blocked the signals.
+        """
         loop, serving = asyncio.get_running_loop(), asyncio.current_task()
 
         def stop() -> None:
             if self._conduct.stop_with_stdin:
                 loop.remove_reader(sys.stdin)
-            if self._is_ready and not self._told_to_stop.is_set():
+            if (self._is_ready or is_running) and not self._told_to_stop.is_set():
                 self._told_to_stop.set()
             elif serving and not serving.cancelling():
                 serving.cancel()
 
-        for number in (signal.SIGINT, signal.SIGTERM):
+        for number in _STOP_SIGNALS:
             loop.add_signal_handler(number, stop)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
         if self._conduct.stop_with_stdin:
             loop.add_reader(sys.stdin, stop)
 
@@ -239,9 +250,15 @@ class Service:
         environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
         environment |= {"PYTHONPATH": upgrade.python_path} if upgrade.python_path else {}
         log.info("becoming another version", version=upgrade.software.version, python=upgrade.python)
-        asker.write(msgspec.json.encode(Reply()))
-        os.setpriority(os.PRIO_PROCESS, 0, self._first_niceness)  # Its fork server counts from there.
-        os.execve(upgrade.python, command, environment)
+        signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)  # They wait until the next version listens.
+        try:
+            if self._told_to_stop.is_set():
+                signal.raise_signal(signal.SIGTERM)
+            asker.write(msgspec.json.encode(Reply()))
+            os.setpriority(os.PRIO_PROCESS, 0, self._first_niceness)  # Its fork server counts from there.
+            os.execve(upgrade.python, command, environment)
+        finally:
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
 
 
 def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "Member"]:
@@ -253,20 +270,35 @@ def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[s
     return {name: Member(name, blueprint, state) for name in names}
 
 
-async def _save_what_switches_hold(blueprint: Blueprint, state: StateFolder) -> None:
-    """Ask the leader for a planned stop. Without one in time, the stop is as a crash of every switch."""
-    headers = {"Authorization": f"Bearer {blueprint.operator_token}"}
-    try:
-        async with asyncio.timeout(_PLANNED_STOP_S), http_client(blueprint, state) as client:
-            for url in itertools.cycle(blueprint.api_urls()):
-                with suppress(httpx.HTTPError):
-                    if (
-                        await client.post(f"{url}/v1/cluster/stop", headers=headers, timeout=None)
-                    ).is_success:
-                        return
+async def _save_what_switches_hold(blueprint: Blueprint, state: StateFolder) -> str | None:
+    async with http_client(blueprint, state) as client:
+        client.headers["Authorization"] = f"Bearer {blueprint.operator_token}"
+        return await ask_for_a_stop(client, blueprint.api_urls(), patience_s=_PLANNED_STOP_S)
+
+
+async def ask_for_a_stop(client: httpx.AsyncClient, urls: Iterable[str], *, patience_s: float) -> str | None:
+    """Ask the leader for a planned stop, and wait for as long as one works at it. Say what it did not save.
+
+    After `patience_s` with no leader, the stop is as a crash of every switch.
+    """
+    with suppress(TimeoutError):
+        async with asyncio.timeout(patience_s) as patience:
+            for url in itertools.cycle(urls):
+                stop = asyncio.create_task(client.post(f"{url}/v1/cluster/stop", timeout=None))
+                try:
+                    while not (await asyncio.wait([stop], timeout=_ASK_IF_LEADING_EVERY_S))[0]:
+                        if (await client.get(f"{url}/readyz")).is_success:
+                            patience.reschedule(asyncio.get_running_loop().time() + patience_s)
+                    if stop.result().is_success:
+                        return None
+                    if stop.result().status_code == httpx.codes.PRECONDITION_FAILED:
+                        return str(stop.result().json()["detail"])
+                except httpx.HTTPError:
+                    pass
+                finally:
+                    stop.cancel()
                 await asyncio.sleep(_POLL_S)
-    except TimeoutError:
-        log.warning("no leader saved the registers and the latest counts", waited_s=_PLANNED_STOP_S)
+    return f"No leader saved the registers and the latest counts within {patience_s:.0f} s."
 
 
 def http_client(blueprint: Blueprint, state: StateFolder) -> httpx.AsyncClient:

@@ -22,13 +22,14 @@ from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
 from tasuki.control.request import Request, read_request
+from tasuki.control.saving import read_cells
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
 from tasuki.errors import DeposedError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
-from tasuki.forwarding import NodeReport, Preset, preset_of
+from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.place import Network
 from tasuki.rollout import (
@@ -354,7 +355,7 @@ class Leader:
                 routings = await self.workers.route(order.job)
                 return await asyncio.to_thread(order.job.run, self.network) if routings is None else routings
             case ReadCellsJob(holders):
-                return await self._read_cells(holders)
+                return await read_cells(self.fleet, holders)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant)
@@ -401,20 +402,6 @@ class Leader:
         build = job.earlier[-1]
         clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
         return Kept(build.lineage, await self.blobs.get(build.catalog) if build.catalog else None, clones)
-
-    async def _read_cells(self, holders: Mapping[str, tuple[str, ...]]) -> dict[str, Preset]:
-        found: dict[str, Preset] = {}
-
-        async def read(register: str) -> None:
-            for switch in holders[register]:
-                with contextlib.suppress(NotFoundError, UnavailableError):
-                    cells = await self.fleet.read_register(switch, register)
-                    # With no cell at all it would seem new, and start from its entries' presets again.
-                    found[register] = preset_of(cells or {0: 0})
-                    return
-
-        await asyncio.gather(*map(read, holders))
-        return found
 
     async def _refresh_mirrors(self) -> None:
         while True:

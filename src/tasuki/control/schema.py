@@ -7,6 +7,7 @@ present classes, so that they go on working when those change again.
 A leader migrates in its first commit, so a crash leaves the store wholly old or wholly new.
 """
 
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -56,7 +57,29 @@ def _date_the_builds(tables: Tables) -> None:
         release["build"].setdefault("compiler", 0)
 
 
-_STEPS_TO_4: list[Callable[[Tables], None]] = [_date_the_builds, _remember_what_served]
+def _page_saved_cells(tables: Tables) -> None:
+    """Turn each saved register, which was a map of cells, into compressed pages of marks and whole words."""
+    widths_bits = {}
+    for release in tables["releases"].values():
+        for segment in release["build"]["chain"]["segments"]:
+            widths_bits.update({each["id"]: each["width_bits"] for each in segment.get("registers", ())})
+    saved, tables["saved_cells"] = tables["saved_cells"], {}
+    for register in saved.keys() & widths_bits.keys():
+        stride = 8 * max(1, -(-widths_bits[register] // 64))
+        by_page: dict[int, list[int]] = defaultdict(list)
+        for index in sorted(saved[register]):
+            by_page[index * stride >> 19].append(index)
+        pages = tables["saved_cells"][register] = []
+        for indexes in by_page.values():
+            start, count = indexes[0], indexes[-1] + 1 - indexes[0]
+            marks, values = bytearray(count), bytearray(count * stride)
+            for index in indexes:
+                value, at = saved[register][index], (index - start) * stride
+                marks[index - start], values[at : at + len(value)] = 2, value
+            pages.append([start, count, zlib.compress(marks + values)])
+
+
+_STEPS_TO_4: list[Callable[[Tables], None]] = [_page_saved_cells, _date_the_builds, _remember_what_served]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
 

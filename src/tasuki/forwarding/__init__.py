@@ -41,11 +41,11 @@ from tasuki.forwarding.node import (
     NodeRoutes,
     Phase,
     Pipeline,
-    Preset,
     Progress,
     SenderRule,
     preset_of,
 )
+from tasuki.forwarding.pages import Page, cell_words, cells_in_a_page
 
 __all__ = [
     "NOT_DROPS",
@@ -77,15 +77,17 @@ __all__ = [
     "NodeRoutes",
     "Notice",
     "Outbox",
+    "Page",
     "Phase",
     "Pipeline",
-    "Preset",
     "Progress",
     "Register",
     "Resume",
     "Run",
     "SenderRule",
     "TooBig",
+    "cell_words",
+    "cells_in_a_page",
     "check_routes",
     "preset_of",
 ]

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
 from tasuki.forwarding.entries import Entry, Register
+from tasuki.forwarding.pages import Page
 
 TICK_S = 0.05
 """How often a node sends its registers' changes, and so how far a standby may trail the owner."""
@@ -79,8 +80,8 @@ class NodeRoutes:
     ports: tuple[Port, ...]
     tenant_mtu_bytes: int
     waits: tuple[tuple[int, int], ...] = ()
-    presets: Mapping[str, Preset] = field(default_factory=dict)
-    """By register. One that the node has already is left as it is."""
+    saved_cells: Mapping[str, tuple[Page, ...]] = field(default_factory=dict)
+    """By register. They go to the node page by page, ahead of the rest. One that it has is left as it is."""
     demand: tuple[Demand, ...] = ()
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()

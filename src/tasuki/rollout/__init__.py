@@ -33,6 +33,7 @@ from tasuki.rollout.freshness import Freshness
 from tasuki.rollout.generations import admits_packets, still_carrying
 from tasuki.rollout.jobs import (
     CallJob,
+    CellsRead,
     Compiled,
     CompileJob,
     ReadCellsJob,
@@ -86,6 +87,7 @@ __all__ = [
     "Build",
     "CallJob",
     "Caller",
+    "CellsRead",
     "CompileJob",
     "Compiled",
     "Damage",

@@ -31,7 +31,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
                 known = _known_shares(release, generation)
                 if name not in known:
                     known[name] = _share(fabric, state, release, generation, name)
-                shares[name].append(_with_presets(state, generation, name, known[name]))
+                shares[name].append(_with_saved_cells(state, generation, name, known[name]))
     configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
     for name, routes in shares.items():
         node = state.node(name)
@@ -131,15 +131,15 @@ def _known_shares(_release: Release, _generation: Generation) -> dict[str, NodeR
     return {}
 
 
-def _with_presets(state: State, generation: Generation, node: str, share: NodeRoutes) -> NodeRoutes:
+def _with_saved_cells(state: State, generation: Generation, node: str, share: NodeRoutes) -> NodeRoutes:
     """Add the saved cells of the registers that a pending generation is to hold on this node."""
     if not state.saved_cells or generation.stage is not Stage.PENDING:
         return share
-    presets = {}
+    saved_cells = {}
     for register, holders in generation.routing.holders.items():
         if node in holders and register in state.saved_cells:
-            presets[register] = state.saved_cells[register]
-    return replace(share, presets=presets)
+            saved_cells[register] = state.saved_cells[register]
+    return replace(share, saved_cells=saved_cells)
 
 
 def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:

@@ -81,7 +81,8 @@ def _has_lost_them(situation: Situation, switch: str, replicas: ReplicaSet) -> b
     """Say whether a switch has died, restarted or been reprogrammed since, or has been given up."""
     if switch in situation.observed.dead:
         return True
-    if not 0 < situation.state.node(switch).pipeline.number < replicas.generation:
+    pipeline, report = situation.state.node(switch).pipeline.number, situation.observed.reports.get(switch)
+    if not 0 < pipeline < replicas.generation or (report and report.pipeline != pipeline):
         return True
     silent_s = situation.now_s - situation.observed.down.get(switch, situation.now_s)
     return silent_s >= situation.policy.give_up_a_holder_after_s and switch in situation.state.may_drop()
@@ -207,12 +208,16 @@ def _passing_on(routing: Routing, register: str) -> set[str]:
 # Committing them, and letting the keepers go
 
 
-def pass_on(situation: Situation, current: Generation | None, pending: Generation) -> None:
-    """Name the keepers of a generation that is being committed, and book the writes that it does without."""
-    release = situation.state.release(pending.release)
+def pass_on(
+    situation: Situation, current: Generation | None, new: Generation, release: Release | None
+) -> None:
+    """Name the keepers of a generation that is being committed, and book the writes that it does without.
+
+    The registers are those of the `release` that it runs, or for which it stands in while all is stopped.
+    """
     keepers, lost = {}, set()
     for register in _registers(release) if release else ():
-        arriving = _passing_on(pending.routing, register) if register in pending.routing.holders else None
+        arriving = _passing_on(new.routing, register) if register in new.routing.holders else None
         for replicas in _latest(situation, current, register):
             first = replicas.switches[0]
             if _has_lost_them(situation, first, replicas) or (arriving and first not in arriving):
@@ -223,7 +228,12 @@ def pass_on(situation: Situation, current: Generation | None, pending: Generatio
     if current and current.keepers:
         situation.update_generation(current, keepers={})
     if keepers:
-        situation.update_generation(pending, keepers=keepers)
+        situation.update_generation(new, keepers=keepers)
+
+
+def with_latest_writes(situation: Situation, generation: Generation, register: str) -> set[str]:
+    """Return the switches, dead or alive, that may each have had writes which no other has."""
+    return {replicas.switches[0] for replicas in _latest(situation, generation, register)}
 
 
 def _to_keep(

@@ -68,7 +68,9 @@ def _is_ready(situation: Situation, pending: Generation) -> bool:
 
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
-    custody.pass_on(situation, situation.state.current(deployment.id), pending)
+    custody.pass_on(
+        situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
+    )
     situation.update_generation(pending, stage=Stage.COMMITTED)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)

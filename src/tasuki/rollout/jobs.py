@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from tasuki.fabric import Refusal
+from tasuki.forwarding import Page
 from tasuki.place import (
     Bookings,
     Chain,
@@ -211,9 +212,17 @@ class SituationJob:
 
 @dataclass(frozen=True, slots=True)
 class ReadCellsJob:
-    """Read each register from the first of its holders that answers. Gives the cells of those that did."""
+    """Read each register from the holder that has its latest writes. Gives a `CellsRead` for each."""
 
     holders: Mapping[str, tuple[str, ...]]
+
+
+@dataclass(frozen=True, slots=True)
+class CellsRead:
+    """The `pages` have every write that any of the switches which `answered` has."""
+
+    pages: tuple[Page, ...] = ()
+    answered: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)

@@ -60,7 +60,7 @@ class Policy:
     wait_for_a_spare_s: float = 30.0
     """It waits this long for one whose switch cannot be drained, since a failure may be all that hinders."""
     stop_waits_s: float = 5.0
-    """A planned stop waits this long for traffic to come to rest, and as long for registers to be read."""
+    """A planned stop waits this long, with no progress, for traffic to come to rest or for a holder."""
     fewest_in_a_crowd: int = 8
     """So many rollouts at once keep the leader busy, and work that can wait then does."""
     crowd_lull_s: float = 1.0

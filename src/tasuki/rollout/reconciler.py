@@ -75,7 +75,7 @@ class Refit:
 
 @dataclass(frozen=True, slots=True)
 class Stop:
-    """A planned stop of the whole cluster. Answered once all that the switches hold is saved."""
+    """A planned stop of the whole cluster. Answered with what the switches hold and could not be saved."""
 
     author: str
 

@@ -25,6 +25,7 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     for generation in state.generations.values():
         if generation.lost:
             accounts.add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
+    _book_unsaved_registers(state, fabric, now_s)
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for deployment in saved.deployments.values():
         state.deployments[deployment.id] = without_routes(deployment)
@@ -41,6 +42,14 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     state.topologies, state.machines = {}, {}
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
+
+
+def _book_unsaved_registers(state: State, fabric: Fabric, now_s: float) -> None:
+    """Book the registers whose cells were on the switches, and so are in no backup."""
+    situation = Situation(Network(fabric), state, Observed(), now_s)
+    for deployment in state.deployments:
+        if current := state.current(deployment):
+            accounts.book_lost_registers(situation, current, {*current.routing.holders, *current.keepers})
 
 
 def misfits(state: State, fabric: Fabric) -> list[Reason]:

@@ -7,7 +7,7 @@ from functools import cached_property
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
-from tasuki.forwarding import Deliver, Pipeline, Preset, Run
+from tasuki.forwarding import Deliver, Page, Pipeline, Run
 from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing, SidePaths
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
@@ -477,7 +477,7 @@ class State:
     tallies: IndexedTable[str, Tally] = field(default_factory=IndexedTable)
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
-    saved_cells: dict[str, Preset] = field(default_factory=dict)
+    saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)
     steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
     resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)

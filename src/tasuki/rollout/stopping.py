@@ -2,7 +2,9 @@
 
 Every deployment gets a generation with no routes, as if it were deleted. Its last real one then closes in
 order, so each packet in flight is delivered and counted, and each switch reports its final counters. The
-planner stands still meanwhile, so the closed generation stays on its switches until its registers are saved.
+holders of its registers become the keepers of the empty generation, and are let go once the cells are stored.
+What could not be stored stays in their custody. So it is handed over if they are still there at the start,
+and is booked as lost if they are not, however the stop ended.
 
 Each deployment later starts again with the release that served, from its saved cells. That happens when the
 operator says so, or once every node in reach has been restarted.
@@ -10,35 +12,108 @@ operator says so, or once every node in reach has been restarted.
 
 from collections.abc import Callable, Mapping
 from dataclasses import replace
+from functools import partial
+from itertools import chain
 
-from tasuki.forwarding import Phase, Preset
-from tasuki.rollout import accounts, generations, losses
-from tasuki.rollout.jobs import ForJob, Procedure, ReadCellsJob, commit, until
-from tasuki.rollout.routes import NO_ROUTES, holders_of
+from tasuki.forwarding import Phase
+from tasuki.rollout import accounts, custody, generations, losses
+from tasuki.rollout.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
+from tasuki.rollout.routes import NO_ROUTES
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
 
 
-def stop(now: Callable[[], Situation], author: str) -> Procedure[State]:
-    """Bring all traffic to rest, and save what the switches hold. To repeat this does no harm."""
+def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
+    """Bring all traffic to rest, and save what the switches hold. Returns what could not be saved, in words.
+
+    It goes on for as long as it makes progress. To repeat it does no harm, and saves what has been missed.
+    """
     yield from until(lambda: now().observed.is_complete)
     yield from commit(lambda situation: _end_all_routes(situation, author))
-    deadline_s = now().now_s + now().policy.stop_waits_s
-    yield from until(lambda: _is_at_rest(now()) or now().now_s > deadline_s)
-    cells = yield from _read_registers(now)
-    return (yield from commit(lambda situation: _save(situation, cells)))
+    yield from _wait_for_rest(now)
+    yield from commit(_save_counts)
+    yield from _save_registers(now)
+    return _unsaved(now())
 
 
-def _read_registers(now: Callable[[], Situation]) -> Procedure[dict[str, Preset]]:
-    """Read each register from a holder. Keep trying for a while, since a controller may be changing hands."""
-    cells: dict[str, Preset] = {}
+def _wait_for_rest(now: Callable[[], Situation]) -> Procedure[None]:
+    """Wait until every node in reach has closed its routes, or none has done so for a while."""
+    while unclosed := _count_unclosed(now()):
+        deadline_s = now().now_s + now().policy.stop_waits_s
+        yield from until(partial(_has_moved_on, now, unclosed, deadline_s))
+        if _count_unclosed(now()) >= unclosed:
+            return
+
+
+def _has_moved_on(now: Callable[[], Situation], unclosed: int, deadline_s: float) -> bool:
+    return _count_unclosed(now()) < unclosed or now().now_s > deadline_s
+
+
+def _save_registers(now: Callable[[], Situation]) -> Procedure[None]:
+    """Store each deployment's registers by themselves, so that an interruption loses only the rest.
+
+    Keep trying for a while, since a controller may be changing hands.
+    """
     deadline_s = now().now_s + now().policy.stop_waits_s
-    while True:
-        unread = {register: nodes for register, nodes in _holders(now()).items() if register not in cells}
-        cells |= yield ForJob(ReadCellsJob(unread))
-        if unread.keys() <= cells.keys() or now().now_s > deadline_s:
-            return cells
+    while unsaved := _with_keepers(now().state):
+        for empty in unsaved:
+            if (yield from _save_one_deployment(now, empty)):
+                deadline_s = now().now_s + now().policy.stop_waits_s
+        if now().now_s > deadline_s or not _with_keepers(now().state):
+            return
         yield from _sleep(now, now().policy.tick_s)
+
+
+def _save_one_deployment(now: Callable[[], Situation], empty: Generation) -> Procedure[bool]:
+    """Returns whether any register's keepers could be let go."""
+    holders = {}
+    for register in empty.keepers:
+        survivors = dict.fromkeys(chain(*custody.needed(now(), empty, register)))
+        holders[register] = tuple(filter(now().up, survivors))
+    found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(holders))
+    state = yield from commit(lambda situation: _save_cells(situation, empty.number, found))
+    after = state.generations.get(empty.number)
+    return after is None or len(after.keepers) < len(empty.keepers)
+
+
+def _save_cells(given: Situation, number: int, found: Mapping[str, CellsRead]) -> State:
+    """Store the best copy of each register. Its keepers may go only if that has all the latest writes."""
+    situation = given.draft()
+    state, empty = situation.state, situation.state.generations.get(number)
+    if empty is None or not state.is_stopped or empty is not state.current(empty.deployment):
+        return given.state
+    keepers = dict(empty.keepers)
+    for register in keepers.keys() & found.keys():
+        pages, answered = found[register].pages, found[register].answered
+        is_whole = custody.with_latest_writes(situation, empty, register) <= answered
+        if pages and (is_whole or pages != state.saved_cells.get(register)):
+            state.saved_cells[register] = pages
+        if is_whole:
+            del keepers[register]
+    if keepers != empty.keepers:
+        situation.update_generation(empty, keepers=keepers)
+    return state
+
+
+def _with_keepers(state: State) -> list[Generation]:
+    """List the empty generations whose registers are yet to be saved, those with the fewest cells first."""
+
+    def count_cells(empty: Generation) -> int:
+        serving = state.release(state.deployments[empty.deployment].serving)
+        segments = serving.chain.segments if serving else ()
+        return sum(register.size for segment in segments for register in segment.registers)
+
+    stopped = _closing(state) if state.is_stopped else ()
+    return sorted((each for each in stopped if each.release is None and each.keepers), key=count_cells)
+
+
+def _unsaved(situation: Situation) -> list[str]:
+    state, unsaved = situation.state, []
+    for empty in _with_keepers(state):
+        for register in sorted(empty.keepers):
+            switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
+            unsaved.append(f"the register {register} on {switches}")
+    return unsaved
 
 
 def _sleep(now: Callable[[], Situation], duration_s: float) -> Procedure[None]:
@@ -87,6 +162,7 @@ def _end_all_routes(given: Situation, author: str) -> State:
             state.generations[number] = Generation(
                 number, deployment.id, None, NO_ROUTES, {}, (), frozenset(), situation.now_s, Stage.COMMITTED
             )
+            custody.pass_on(situation, current, state.generations[number], state.release(current.release))
             state.deployments[deployment.id] = without_routes(deployment)
     return state
 
@@ -96,32 +172,22 @@ def _closing(state: State) -> list[Generation]:
     return [each for each in state.generations.values() if each.stage is Stage.COMMITTED]
 
 
-def _is_at_rest(situation: Situation) -> bool:
+def _count_unclosed(situation: Situation) -> int:
+    """Count the shares of generations that nodes in reach have yet to close."""
+    unclosed = 0
     for generation in _closing(situation.state):
         in_reach = filter(situation.up, generation.routing.entries)
-        if not all(situation.reached(node, generation, Phase.CLOSED) for node in in_reach):
-            return False
-    return True
+        unclosed += sum(not situation.reached(node, generation, Phase.CLOSED) for node in in_reach)
+    return unclosed
 
 
-def _holders(situation: Situation) -> dict[str, tuple[str, ...]]:
-    """Find the switches that have each register, the one with the latest writes first."""
-    holders: dict[str, tuple[str, ...]] = {}
-    for generation in _closing(situation.state):
-        holders |= holders_of(situation, generation)
-    return holders
-
-
-def _save(given: Situation, cells: Mapping[str, Preset]) -> State:
-    """Store the registers and the final counts, and let the closed generations go."""
+def _save_counts(given: Situation) -> State:
+    """Store the final counts, and let the closed generations go."""
     situation = given.draft()
     state = situation.state
     for node, report in situation.observed.reports.items():
         accounts.absorb(state, node, report, situation.observed.before_restart.get(node))
     losses.date_reports(situation, given.state, situation.observed.reports)
-    for generation in _closing(state):
-        accounts.book_lost_registers(situation, generation, generation.routing.holders.keys() - cells.keys())
-    state.saved_cells.update(cells)
     for deployment in list(state.deployments.values()):
         generations.advance(situation, deployment)
     return state

@@ -8,6 +8,7 @@ import pytest
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Layout
 from tasuki.forwarding import Deliver, Entry, Forward, Hop, Phase, Pipeline
+from tasuki.wire.p4runtime.externs import RegisterQuery
 from tests.control.domain.rig import BLOBS, MODEL, NODES, SEEN, bank, keep, line_routes, segment
 from tests.support.waiting import until
 
@@ -37,7 +38,7 @@ async def test_reprogramming_an_undrained_switch_loses_packets_and_leaves_it_emp
     assert (leader["s0"].pipeline, leader["s0"].generations, leader["s0"].route_entries) == (2, {}, 0)
     assert not any((await leader.fleet.read_counters("s0", "marker")).values())
     with pytest.raises(NotFoundError):
-        await leader.fleet.read_register("s0", SEEN.id)
+        await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))
 
 
 async def test_reprogramming_takes_at_least_the_models_time(leader):

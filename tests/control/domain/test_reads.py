@@ -4,6 +4,7 @@ import finsy
 import pytest
 
 from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.wire.p4runtime.externs import RegisterQuery
 from tests.control.domain.rig import SEEN, bank
 from tests.support.waiting import until
 
@@ -34,7 +35,7 @@ async def test_the_leader_reads_counters_and_wide_registers(leader, hosts):
     await leader.deploy(1, bank(11), hosts.address)
     await hosts.pass_through(2)
     assert await leader.fleet.read_counters("s0", "marker") == {"hits": {1: (2, 128)}}
-    assert await leader.fleet.read_register("s0", SEEN.id) == {3: 11 << 72}
+    assert (await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))).page.nonzero() == {3: 11 << 72}
 
 
 async def test_a_capture_has_each_packet_as_the_link_carried_it(leader, hosts):

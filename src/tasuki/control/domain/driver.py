@@ -184,5 +184,7 @@ class Driver:
             await client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
             holdings.note_loaded(config, pipeline)
         contents = await blobs.get(key.digest for key in holdings.banks_to_add(config, routes))
+        for order in holdings.cells_to_restore(config, routes):
+            await client.ask(order)
         await client.write(holdings.change(config, routes, contents))
         holdings.note_written(config, routes)

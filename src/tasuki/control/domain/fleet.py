@@ -160,15 +160,15 @@ class Fleet:
         answer = await self._ask(node, externs.CountersQuery(segment, only))
         return msgspec.json.decode(answer, type=dict[str, dict[int, tuple[int, int]]])
 
-    async def read_register(self, node: str, register_id: str) -> dict[int, int]:
-        """The nonzero cells, by index."""
-        answer = await self._ask(node, externs.RegisterQuery(register_id))
-        return externs.decode_cells(answer)
+    async def read_page(
+        self, node: str, query: externs.RegisterQuery | externs.OwnerQuery
+    ) -> externs.NextPage:
+        """Raises ConflictError if the query is for an owner, and the node is not that at present."""
+        return msgspec.msgpack.decode(await self._ask(node, query), type=externs.NextPage)
 
-    async def ask_owner(self, node: str, query: externs.OwnerQuery | externs.FillOrder) -> dict[int, int]:
+    async def fill_cells(self, node: str, order: externs.FillOrder) -> None:
         """Raises ConflictError if the node does not own that register at present."""
-        answer = await self._ask(node, query)
-        return externs.decode_cells(answer) if answer else {}
+        await self._ask(node, order)
 
     async def send_packets_out(
         self, endpoint: str, deployment: str, frames: list[bytes], *, vni: int | None = None

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from tasuki.control.domain.messages import Configure, PackedRoutes
 from tasuki.forwarding import Pipeline
-from tasuki.wire.p4runtime.externs import BankKey, Change, Inventory
+from tasuki.wire.p4runtime.externs import BankKey, Change, Inventory, RestoreOrder
 
 Routes = Mapping[int, PackedRoutes]
 
@@ -35,6 +35,15 @@ class Holdings:
 
     def banks_to_add(self, config: Configure, routes: Routes) -> frozenset[BankKey]:
         return _banks(self._installable(config, routes)) - self._held.banks
+
+    def cells_to_restore(self, config: Configure, routes: Routes) -> list[RestoreOrder]:
+        """Return what must reach the node ahead of the `change`."""
+        wanted = self._installable(config, routes)
+        return [
+            order
+            for new in sorted(wanted.keys() - self._held.generations)
+            for order in wanted[new].saved_cells
+        ]
 
     def change(self, config: Configure, routes: Routes, contents: Mapping[str, bytes]) -> Change:
         """Return the one write that is needed. `contents` has each of `banks_to_add`, by its digest."""

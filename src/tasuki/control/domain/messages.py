@@ -1,13 +1,14 @@
 """What the leader and a domain controller say to each other."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import msgspec
 
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
 from tasuki.wire.directory import NodeAddresses
-from tasuki.wire.p4runtime.externs import BankKey, Query, banks_of, pack
+from tasuki.wire.p4runtime.externs import BankKey, Query, RestoreOrder, banks_of, pack
 from tasuki.wire.p4runtime.service import ElectionId
 
 
@@ -18,10 +19,18 @@ class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     banks: frozenset[BankKey]
     encoded: bytes
+    saved_cells: tuple[RestoreOrder, ...] = ()
+    """These are kept apart, since together they may be more than one write can hold."""
 
     @classmethod
     def of(cls, routes: NodeRoutes) -> "PackedRoutes":
-        return cls(routes.deployment, routes.generation, banks_of(routes), pack(routes))
+        orders = []
+        for binding in routes.bindings.values():
+            for register in binding.registers:
+                pages = routes.saved_cells.get(register.id, ())
+                orders += [RestoreOrder(register, routes.generation, page) for page in pages]
+        encoded = pack(replace(routes, saved_cells={}) if routes.saved_cells else routes)
+        return cls(routes.deployment, routes.generation, banks_of(routes), encoded, tuple(orders))
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):

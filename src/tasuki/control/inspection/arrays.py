@@ -8,13 +8,14 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
 from tasuki import api
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
-from tasuki.forwarding import Register
+from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, add_cells, owner_of
 from tasuki.rollout.accounts import CopyId, set_counters
 from tasuki.rollout.routes import holders_of
@@ -25,8 +26,11 @@ LONGEST_WAIT_FOR_AN_OWNER_S = 10.0
 _RETRY_AFTER_S = 0.02
 _FILLED_IN_ONE_ORDER = 1 << 16
 _COST_OF_A_FILL = 64
-"""In cells."""
+"""In words."""
+_MOST_WORDS_IN_AN_ANSWER = 1 << 16
+"""The page that goes beyond this is the last."""
 
+Answer = TypeVar("Answer")
 Arrays = Mapping[str, Mapping[int, tuple[int, int]]]
 
 
@@ -175,36 +179,77 @@ def _summed(parts: list[Arrays]) -> Arrays:
 # Registers
 
 
-async def read_registers(leader: Leader, situation: Situation, deployment: Deployment) -> list[api.Register]:
-    current = situation.state.current(deployment.id)
-    release = situation.state.release(current.release) if current else None
-    if current is None or release is None:
-        return []
-    registers = [register for segment in release.chain.segments for register in segment.registers]
-    return list(await asyncio.gather(*(_read_whole(leader, deployment, r) for r in registers)))
+async def read_registers(
+    leader: Leader, deployment: Deployment, *, only: str | None = None, start: int = 0
+) -> list[api.Register]:
+    """Read the registers that serve, from cell `start` on, until the answer is full."""
+    registers = [each for each in serving_registers(leader.state, deployment) if only in (None, each.name)]
+    if only is not None and not registers:
+        raise NotFoundError(f"The version of {deployment.name} that serves has no register {only!r}.")
+    found, room_words = [], _MOST_WORDS_IN_AN_ANSWER
+    for register in registers:
+        cells: dict[int, int] = {}
+        next_index = start
+        while next_index < register.size and room_words > 0:
+            page = await _next_page(leader, deployment, register, range(next_index, register.size))
+            cells.update(nonzero := page.nonzero() if page else {})
+            room_words -= len(nonzero) * cell_words(register.width_bits)
+            next_index = page.stop if page else register.size
+        found.append(
+            api.Register(
+                name=register.name,
+                width_bits=register.width_bits,
+                size=register.size,
+                owner=_owner(leader.situation(), deployment, register),
+                cells=cells,
+                next_index=next_index if next_index < register.size else None,
+            )
+        )
+    return found
 
 
-async def _read_whole(leader: Leader, deployment: Deployment, register: Register) -> api.Register:
-    """Read at the owner once it has every write, so that a hand-over never shows as an empty register."""
-    cells = await read_register(leader, deployment, register.name, range(register.size))
-    situation = leader.situation()
-    holders = holders_of(situation, situation.state.current(deployment.id)).get(register.id)
-    owner = holders[0] if holders else None
-    return api.Register(
-        name=register.name, width_bits=register.width_bits, size=register.size, owner=owner, cells=cells
+def serving_registers(state: State, deployment: Deployment) -> list[Register]:
+    """Return the registers that a packet would meet now, whatever later version is on its way."""
+    current = state.current(deployment.id)
+    release = state.release(current.release) if current else None
+    if release is None and state.deployments.get(deployment.id, deployment).is_starting:
+        raise UnavailableError(f"The registers of {deployment.name} can be read once it has started again.")
+    return (
+        [register for segment in release.chain.segments for register in segment.registers] if release else []
     )
 
 
-async def read_register(leader: Leader, deployment: Deployment, name: str, cells: range) -> dict[int, int]:
-    """Return those of some cells that are not 0."""
+async def read_pages(leader: Leader, deployment: Deployment, register: Register) -> list[Page]:
+    """Return all of a register in which any cell was ever written."""
+    pages, start = [], 0
+    while page := await _next_page(leader, deployment, register, range(start, register.size)):
+        pages.append(page)
+        start = page.stop
+    return pages
 
-    def query(register: Register, generation: int) -> OwnerQuery:
-        return OwnerQuery(register.id, generation, cells.start, cells.stop)
 
-    try:
-        return await _ask_owner(leader, deployment, name, query)
-    except NotFoundError:
-        return {}
+async def each_cell(
+    leader: Leader, deployment: Deployment, name: str, indexes: range
+) -> AsyncIterator[tuple[int, int]]:
+    """Yield the index and the value of some cells. A page is read only once the last has been taken."""
+    register = _registers_of(leader.state, deployment).get(name)  # If no packet can touch it, it is all 0.
+    start = indexes.start
+    while start < indexes.stop:
+        page = register and await _next_page(leader, deployment, register, range(start, indexes.stop))
+        values, stop = (page.nonzero(), page.stop) if page else ({}, indexes.stop)
+        for index in range(start, stop):
+            yield index, values.get(index, 0)
+        start = stop
+
+
+async def _next_page(leader: Leader, deployment: Deployment, register: Register, among: range) -> Page | None:
+    """Read at the owner once it has every write, so that a hand-over never shows as an empty register."""
+
+    async def ask(owner: str, generation: int) -> Page | None:
+        query = OwnerQuery(register.id, generation, among.start, among.stop)
+        return (await leader.fleet.read_page(owner, query)).page
+
+    return await _ask_owner(leader, deployment, register, ask)
 
 
 async def write_register(
@@ -214,20 +259,32 @@ async def write_register(
 
     Packets wait while a switch writes, so long work is given to it in pieces.
     """
-    piece: list[RegisterWrite] = []
+    register = _registers_of(leader.state, deployment).get(name)
+    if register is None:
+        raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
+    piece: list[Fill] = []
 
-    def order(register: Register, generation: int) -> FillOrder:
-        spans = [(write.cells or range(register.size), write.value) for write in piece]
-        fills = tuple(Fill(cells.start, cells.stop, f"{value:x}") for cells, value in spans)
-        return FillOrder(register.id, generation, fills)
+    async def order(owner: str, generation: int) -> None:
+        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece)))
 
     filled = 0
-    for number, write in enumerate(writes, 1):
-        piece.append(write)
-        filled += _FILLED_IN_ONE_ORDER if write.cells is None else len(write.cells) + _COST_OF_A_FILL
-        if filled >= _FILLED_IN_ONE_ORDER or number == len(writes):
-            await _ask_owner(leader, deployment, name, order)
+    for fill in _fills(register, writes):
+        piece.append(fill)
+        filled += (fill.stop - fill.start) * cell_words(register.width_bits) + _COST_OF_A_FILL
+        if filled >= _FILLED_IN_ONE_ORDER:
+            await _ask_owner(leader, deployment, register, order)
             piece, filled = [], 0
+    if piece:
+        await _ask_owner(leader, deployment, register, order)
+
+
+def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:
+    """Yield the writes in parts of at most a page."""
+    step = cells_in_a_page(register.width_bits)
+    for write in writes:
+        cells = write.cells or range(register.size)
+        for start in range(cells.start, cells.stop, step):
+            yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")
 
 
 async def clear_arrays(leader: Leader, deployment: Deployment) -> None:
@@ -244,22 +301,24 @@ def _registers_of(state: State, deployment: Deployment) -> dict[str, Register]:
     return {register.name: register for segment in segments for register in segment.registers}
 
 
+def _owner(situation: Situation, deployment: Deployment, register: Register) -> str | None:
+    holders = holders_of(situation, situation.state.current(deployment.id)).get(register.id)
+    return holders[0] if holders else None
+
+
 async def _ask_owner(
-    leader: Leader,
-    deployment: Deployment,
-    name: str,
-    query: Callable[[Register, int], OwnerQuery | FillOrder],
-) -> dict[int, int]:
-    """Wait while the register has no owner: it is being handed over, repaired or rolled out."""
+    leader: Leader, deployment: Deployment, register: Register, ask: Callable[[str, int], Awaitable[Answer]]
+) -> Answer:
+    """Wait while the register has no owner: it is being handed over, repaired or rolled out.
+
+    `ask` is given the owner, and the generation of which it is that.
+    """
     deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
     while time.monotonic() < deadline_s:
         situation = leader.situation()
-        register = _registers_of(situation.state, deployment).get(name)
-        if register is None:
-            raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
         current = situation.state.current(deployment.id)
-        if current and (holders := holders_of(situation, current).get(register.id)):
+        if current and (owner := _owner(situation, deployment, register)):
             with contextlib.suppress(ConflictError, UnavailableError):
-                return await leader.fleet.ask_owner(holders[0], query(register, current.number))
+                return await ask(owner, current.number)
         await asyncio.sleep(_RETRY_AFTER_S)
-    raise UnavailableError(f"Register {name!r} has no owner at present.")
+    raise UnavailableError(f"Register {register.name!r} has no owner at present.")

@@ -9,9 +9,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
+from typing import Any
 
 from tasuki import api, p4
-from tasuki.control.inspection.arrays import read_registers
+from tasuki.control.inspection.arrays import read_pages
 from tasuki.control.inspection.narration import Narrator, Passes, copies_of
 from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
@@ -20,13 +21,29 @@ from tasuki.control.request import read_request
 from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Port
-from tasuki.forwarding import Deliver, Hop, Ingress, Run
+from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.split import Split
 
 MOST_COPIES = 64
 """Of one packet, that are searched for one which the program does not drop."""
+
+
+class _PagedCells(dict[int, int]):
+    """A register for the interpreter. It holds what that writes, and opens a page only to `get` a cell."""
+
+    def __init__(self, pages: list[Page]) -> None:
+        super().__init__()
+        self._pages = pages
+
+    def get(self, index: int, default: Any = None, /) -> Any:
+        if index in self:
+            return self[index]
+        for page in self._pages:
+            if page.start <= index < page.stop:
+                return page.nonzero().get(index, default)
+        return default
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +90,10 @@ async def snapshot_of(leader: Leader, situation: Situation, deployment: Deployme
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)
         document = await document_of(leader, situation.state, deployment, release.version)
+    registers: dict[str, dict[int, int]] = {}
+    for segment in release.chain.segments:
+        for register in segment.registers:
+            registers[register.name] = _PagedCells(await read_pages(leader, deployment, register))
     return Snapshot(
         deployment.name,
         release.version,
@@ -80,7 +101,7 @@ async def snapshot_of(leader: Leader, situation: Situation, deployment: Deployme
         current,
         split,
         (await leader.entries.read(deployment.name, View.copy, of=release)).found,
-        {each.name: each.cells for each in await read_registers(leader, situation, deployment)},
+        registers,
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
     )

@@ -431,9 +431,8 @@ async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIte
     switch = reader.switch
     for register in chosen(reader.pipeline.registers, wanted.register_id, "register"):
         indexes = arrays.cells_to_read(register, wanted)
-        values = await cells.read_register(switch.leader, switch.deployment, register.name, indexes)
-        for index in indexes:
-            data = arrays.write_value(register, values.get(index, 0))
+        async for index, value in cells.each_cell(switch.leader, switch.deployment, register.name, indexes):
+            data = arrays.write_value(register, value)
             message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
             yield p4r.Entity(register_entry=message)
 

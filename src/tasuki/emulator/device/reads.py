@@ -14,6 +14,7 @@ from tasuki import p4
 from tasuki.emulator.device.state import Device
 from tasuki.emulator.device.tables import Tables
 from tasuki.errors import InputError, NotFoundError
+from tasuki.forwarding import Page
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
 from tasuki.wire.p4runtime.schema import Schema
@@ -56,21 +57,15 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.CountersQuery(segment, only):
             running = device.tables.segment(segment).engine
             return msgspec.json.encode(running.counters() if only is None else running.some_counters(only))
-        case externs.RegisterQuery(register_id):
-            cells = device.node.cells(register_id)
-            if cells is None:
-                raise NotFoundError(f"{device.name} holds no register {register_id}.")
-            return externs.encode_cells(cells.nonzero())
+        case externs.RegisterQuery() | externs.OwnerQuery():
+            return externs.pack(_next_page(device, query))
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
         case externs.DigestQuery():
             return msgspec.json.encode(await _digests(device, query))
-        case externs.OwnerQuery(register_id, generation, start, stop):
-            with device.node.owned_cells(register_id, generation) as cells:
-                found = {start: cells[start]} if stop == start + 1 else cells.nonzero()
-            return externs.encode_cells(
-                {i: value for i, value in found.items() if start <= i < stop and value}
-            )
+        case externs.RestoreOrder(register, generation, page):
+            device.node.restore_cells(register, generation, page)
+            return b""
         case externs.FillOrder():
             _fill(device, query)
             return b""
@@ -92,13 +87,31 @@ async def answer(device: Device, query: Query) -> bytes:
             return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
 
 
+def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:
+    """Packets stand still only while the page is copied."""
+    with contextlib.ExitStack() as turn:
+        turn.enter_context(device.node.exclusive())
+        if isinstance(query, externs.OwnerQuery):
+            cells = turn.enter_context(device.node.owned_cells(query.register_id, query.generation))
+            span = cells.next_written(query.start, query.stop)
+        elif held := device.node.cells(query.register_id):
+            cells, span = held, held.next_written(query.start, held.size)
+        else:
+            raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
+        marks, values = cells.copy_of(span)
+    page = Page.of(span.start, marks, values) if span else None
+    return externs.NextPage(page, device.node.stamp(query.register_id))
+
+
 def _fill(device: Device, order: externs.FillOrder) -> None:
-    """To clear a whole array touches only the cells that hold something."""
+    """To clear cells touches only those that hold something."""
     with device.node.owned_cells(order.register_id, order.generation) as cells:
         for start, stop, written in order.fills:
             value = int(written, 16)
-            is_clearing = not value and stop - start == cells.size
-            records = cells.records_for(cells.nonzero() if is_clearing else range(start, stop), value)
+            is_clearing = not value and stop - start > 1
+            records = cells.records_for(
+                cells.nonzero(start, stop) if is_clearing else range(start, stop), value
+            )
             device.node.write_cells(order.register_id, order.generation, records)
 
 

@@ -3,10 +3,11 @@
 import contextlib
 import mmap
 from array import array
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 
 from tasuki.emulator.engine import _native
 from tasuki.errors import InputError
+from tasuki.forwarding.pages import Page, cells_in_a_page, nonzero_cells
 
 WORD_BYTES = 8
 WORD_BITS = 64
@@ -93,8 +94,34 @@ class Cells:
     def __getitem__(self, index: int) -> int:
         return int.from_bytes(self._value(index), "little")
 
-    def nonzero(self) -> dict[int, int]:
-        return {index: value for index in self._written() if (value := self[index])}
+    def nonzero(self, start: int = 0, stop: int | None = None) -> dict[int, int]:
+        """Returns the cells that are not 0. That takes time with their number, so ask for few."""
+        cells, stop = {}, self.size if stop is None else stop
+        while span := self.next_written(start, stop):
+            cells.update(nonzero_cells(span.start, *self.copy_of(span)))
+            start = span.stop
+        return cells
+
+    def next_written(self, start: int, stop: int) -> range:
+        """Returns at most a page of these cells, from the first that was ever written. Empty if none was."""
+        first = stop = min(stop, self.size)
+        for mark in (_CLEAN, _DIRTY):
+            if (found := self.marks.find(mark, _HEAD_BYTES + max(start, 0), _HEAD_BYTES + first)) >= 0:
+                first = found - _HEAD_BYTES
+        return range(first, min(stop, first + cells_in_a_page(self.width_bits)))
+
+    def copy_of(self, span: range) -> tuple[bytes, bytes]:
+        """Returns the marks and the values of some cells, as a `Page` has them."""
+        marks = self._cell_marks[span.start : span.stop].tobytes().replace(_DIRTY, _CLEAN)
+        return marks, self.values[span.start * self._stride : span.stop * self._stride]
+
+    def restore(self, page: Page) -> None:
+        """Sets the cells of a page. They do not count as changes."""
+        marks, values = page.unpacked()
+        if not 0 <= page.start <= page.stop <= self.size or len(values) != page.count * self._stride:
+            raise InputError(f"This is no page of {self.size} cells of {self.width_bits} bits.")
+        self._cell_marks[page.start : page.stop] = marks
+        self.values[page.start * self._stride : page.stop * self._stride] = values
 
     def preset(self, values: Mapping[int, bytes]) -> None:
         """Sets cells to these little-endian values."""
@@ -131,14 +158,6 @@ class Cells:
     def _value(self, index: int) -> bytes:
         start = index * self._stride
         return self.values[start : start + self._value_bytes]
-
-    def _written(self) -> list[int]:
-        return sorted([*self._marked(_DIRTY), *self._marked(_CLEAN)])
-
-    def _marked(self, mark: bytes) -> Iterator[int]:
-        at = _HEAD_BYTES - 1
-        while (at := self.marks.find(mark, at + 1)) >= 0:
-            yield at - _HEAD_BYTES
 
 
 class Counters:

@@ -36,7 +36,9 @@ from tasuki.forwarding import (
     Invited,
     NodeMachine,
     NodeRoutes,
+    Page,
     Progress,
+    Register,
     SenderRule,
 )
 from tasuki.forwarding.cpu_port import PacketsIn
@@ -210,6 +212,9 @@ class Node:
     def keep_registers(self, register_ids: frozenset[str]) -> None:
         self._machine.keep_registers(register_ids)
 
+    def restore_cells(self, register: Register, generation: int, page: Page) -> None:
+        self._machine.restore_cells(register, generation, page)
+
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
         self._grown.forget(deployment)
@@ -307,6 +312,9 @@ class Node:
 
     def cells(self, register_id: str) -> Cells | None:
         return cast(Cells | None, self._machine.cells(register_id))
+
+    def stamp(self, register_id: str) -> tuple[int, int]:
+        return self._machine.stamp(register_id)
 
     @contextlib.contextmanager
     def tap(self, neighbour: str, callback: Callable[[bool, bytes], None]) -> Iterator[None]:

@@ -14,7 +14,7 @@ from typing import Any
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import PacketsIn
-from tasuki.forwarding.entries import Hop, Run
+from tasuki.forwarding.entries import Hop, Register, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -47,6 +47,7 @@ from tasuki.forwarding.messages import (
 )
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
+from tasuki.forwarding.pages import Page
 from tasuki.forwarding.sampling import SegmentRun
 
 _REMEMBERED_GENERATIONS = 32
@@ -207,6 +208,9 @@ class NodeMachine:
     def keep_registers(self, register_ids: frozenset[str]) -> None:
         """Keeps these cells even once no generation names them, and drops any others that none names."""
         self._registers.keep(register_ids)
+
+    def restore_cells(self, register: Register, generation: int, page: Page) -> None:
+        self._registers.restore(register, generation, page)
 
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""

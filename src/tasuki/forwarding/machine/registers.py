@@ -16,16 +16,16 @@ from typing import NamedTuple, Protocol
 from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.messages import Stamp
-from tasuki.forwarding.node import Preset
+from tasuki.forwarding.pages import Page
 
 UNUSED: Stamp = (0, 0)
-PRESET: Stamp = (0, 1)
+RESTORED: Stamp = (0, 1)
 
 
 class Cells(Protocol):
     """An array that knows which of its cells have changed. The bytes mean nothing to the protocol."""
 
-    def preset(self, values: Preset, /) -> None: ...
+    def restore(self, page: Page, /) -> None: ...
     def snapshot(self) -> bytes: ...
     def take_changes(self) -> bytes: ...
     def apply(self, data: bytes, /, *, replace: bool = False) -> None: ...
@@ -78,6 +78,8 @@ class Registers:
         self._new_cells = new_cells
         self._arrays: dict[str, _Array] = {}
         self._kept: Collection[str] = ()
+        # The saved cells that have come so far, each with the generation that is to bring them into use.
+        self._restoring: dict[str, tuple[int, Cells]] = {}
 
     def __bool__(self) -> bool:
         return bool(self._arrays)
@@ -99,11 +101,22 @@ class Registers:
                 return user
         return None
 
+    def restore(self, register: Register, generation: int, page: Page) -> None:
+        """Takes a page of saved cells, for a generation that is about to be installed.
+
+        Even if the node has the register now, it may drop that with the very same change.
+        """
+        if self._restoring.get(register.id, (None,))[0] != generation:
+            self._restoring[register.id] = generation, self._new_cells(register.width_bits, register.size)
+        self._restoring[register.id][1].restore(page)
+
     def attach(self, vertex: Vertex) -> dict[str, Cells]:
         """Gives the cells that a new entry names, by the name of their array."""
         for register in vertex.registers:
+            number, restored = self._restoring.pop(register.id, (None, None))
             if register.id not in self._arrays:
-                self._arrays[register.id] = self._new_array(register, vertex.generation)
+                saved = restored if number == vertex.generation.number else None
+                self._arrays[register.id] = self._new_array(register, saved)
             self._arrays[register.id].users.append(vertex)
         return {array.register.name: array.cells for array in self._arrays_of(vertex)}
 
@@ -198,13 +211,10 @@ class Registers:
         array.stamp = stamp
         return list(array.updates(cells, replace=replace))
 
-    def _new_array(self, register: Register, generation: Generation) -> _Array:
-        """Owner and standby get the same preset, and any write, of any generation, is newer than that."""
-        array = _Array(register, self._new_cells(register.width_bits, register.size))
-        if preset := generation.routes.presets.get(register.id):
-            array.cells.preset(preset)
-            array.cells.take_changes()
-            array.stamp = PRESET
+    def _new_array(self, register: Register, saved: Cells | None) -> _Array:
+        """Owner and standby get the same saved cells, and any write, of any generation, is newer."""
+        array = _Array(register, saved or self._new_cells(register.width_bits, register.size))
+        array.stamp = RESTORED if saved else UNUSED
         return array
 
     def _drop_if_unwanted(self, array: _Array) -> None:

@@ -11,7 +11,7 @@ from google.protobuf import any_pb2
 
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
-from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
+from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule
 from tasuki.wire.directory import NodeAddresses
 
 T = TypeVar("T")
@@ -102,7 +102,7 @@ class DeviceConfig:
 
 
 class _Query(msgspec.Struct, frozen=True, tag=True):
-    """Answers are JSON, because a register's cell can be wider than MessagePack's integers."""
+    """Answers are JSON, unless they say otherwise."""
 
 
 class InventoryQuery(_Query, frozen=True):
@@ -117,9 +117,20 @@ class CountersQuery(_Query, frozen=True):
 
 
 class RegisterQuery(_Query, frozen=True):
-    """Answered with the nonzero cells, by index."""
+    """Answered with the `NextPage` from `start` on, by any switch that holds a register."""
 
     register_id: str
+    start: int
+
+
+class NextPage(msgspec.Struct, frozen=True):
+    """The first page in which any cell was ever written, if there is one. It travels as MessagePack.
+
+    Of two holders, the one with the higher `stamp` has the later writes.
+    """
+
+    page: Page | None
+    stamp: tuple[int, int]
 
 
 class CaptureQuery(_Query, frozen=True):
@@ -131,7 +142,7 @@ class CaptureQuery(_Query, frozen=True):
 
 
 class OwnerQuery(_Query, frozen=True):
-    """Answered with the nonzero cells from `start` up to `stop`, by a generation's owner of a register."""
+    """Answered with the `NextPage` from `start` up to `stop`, by a generation's owner of a register."""
 
     register_id: str
     generation: int
@@ -170,6 +181,14 @@ class FillOrder(_Query, frozen=True):
     fills: tuple[Fill, ...]
 
 
+class RestoreOrder(_Query, frozen=True):
+    """Gives a switch a page of a register's saved cells, ahead of the generation that starts with them."""
+
+    register: Register
+    generation: int
+    page: Page
+
+
 class PacketOutOrder(_Query, frozen=True):
     """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`.
 
@@ -204,7 +223,7 @@ class RecableOrder(_Query, frozen=True):
     added: Mapping[str, NodeAddresses]
 
 
-Order = RecableOrder | FillOrder | SampleOrder | PacketOutOrder | PacketInOrder
+Order = RecableOrder | FillOrder | RestoreOrder | SampleOrder | PacketOutOrder | PacketInOrder
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
 Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | DigestQuery | Order
@@ -284,13 +303,3 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")
     return change
-
-
-def encode_cells(cells: Mapping[int, int]) -> bytes:
-    """Write a register's cells in hex, since a cell may be wider than any number that JSON parsers take."""
-    return msgspec.json.encode({index: f"{value:x}" for index, value in cells.items()})
-
-
-def decode_cells(encoded: bytes) -> dict[int, int]:
-    cells = msgspec.json.decode(encoded, type=dict[int, str])
-    return {index: int(value, 16) for index, value in cells.items()}

@@ -52,9 +52,13 @@ async def get_cluster(context: Context) -> api.Cluster:
 
 @operator_router.post("/cluster/stop", status_code=204)
 async def stop_cluster(context: Context) -> None:
-    """End all traffic, and save every counter and register. Once answered, all machines may be shut down."""
+    """End all traffic, and save every counter and register. Once answered, all machines may be shut down.
+
+    If something could not be saved, the answer is 412 and names it. The cluster is stopped all the same.
+    """
     if not repeats.earlier(context.state, context.keyed):
-        await context.leader.ask(reconciler.Stop(context.caller.name))
+        if unsaved := await context.leader.ask(reconciler.Stop(context.caller.name)):
+            raise ConflictError(f"The cluster is stopped, but this could not be saved: {'; '.join(unsaved)}.")
         await context.change_once(lambda now: now.state)
     elif not context.state.is_stopped:
         raise ConflictError("The cluster was stopped, but has since been started again.")

@@ -1,6 +1,8 @@
 """Looking inside a deployment."""
 
-from fastapi import APIRouter
+from typing import Annotated
+
+from fastapi import APIRouter, Query
 
 from tasuki import api
 from tasuki.control import inspection
@@ -28,9 +30,14 @@ async def read_counters(name: str, context: Context) -> api.Counters:
 
 
 @router.get("/registers")
-async def read_registers(name: str, context: Context) -> list[api.Register]:
-    """The registers of the version that serves, read from their owners now."""
-    return await inspection.read_registers(context.leader, context.situation, context.find(name))
+async def read_registers(
+    name: str,
+    context: Context,
+    register: Annotated[str | None, Query(description="Only this one.")] = None,
+    start: Annotated[int, Query(ge=0, le=1 << 32, description="Only the cells from this index on.")] = 0,
+) -> list[api.Register]:
+    """The registers of the version that serves, read from their owners now. Large ones come in parts."""
+    return await inspection.read_registers(context.leader, context.find(name), only=register, start=start)
 
 
 @router.post("/trace")
