@@ -8,15 +8,13 @@ from functools import partial
 
 from tasuki.control import ledger
 from tasuki.errors import UnavailableError
-from tasuki.forwarding import preset_of
-from tasuki.rollout import ReadCellsJob, State, reconciler, restoring, stopping
+from tasuki.rollout import State, reconciler, restoring, stopping
 from tests.simulator.control import Leader
 from tests.simulator.promises import ALL_OR_NOTHING, Promises, expect
 from tests.simulator.world import World
 
 STOPS, RESTORES = 0.03, 0.02
 """Chances in each tick. One seed in three has restores."""
-
 
 
 class RestoredPromises(Promises):

@@ -129,7 +129,9 @@ class Counters(Document):
 
     arrays: dict[str, tuple[CounterCell, ...]]
     unreachable: tuple[str, ...]
-    """Switches that could not be asked. What they counted since they last reported is missing."""
+    """Switches that could not be asked. What they counted since they were last read is missing."""
+    losses: int = 0
+    """How often a switch has failed, and may have taken its latest counts with it."""
 
 
 class Register(Document):

@@ -22,7 +22,7 @@ from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
 from tasuki.control.request import Request, read_request
-from tasuki.control.saving import read_cells
+from tasuki.control.saving import Checkpoints, read_cells
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
@@ -127,6 +127,7 @@ class Leader:
             added=network.fabric.neighbours.keys() & state.topology.homes if state.topology else (),
         )
         self.began_s = time.monotonic()
+        self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
         self._target_compiler = settings.target_compiler
@@ -238,6 +239,8 @@ class Leader:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
                 self._tasks.create_task(self._refresh_mirrors())
+                self._tasks.create_task(self.checkpoints.keep_up())
+                self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
                 while True:
                     await self._turn()

@@ -2,15 +2,24 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 
 from tasuki.control.domain import Fleet
-from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.forwarding import Page
-from tasuki.rollout import CellsRead
+from tasuki.rollout import CellsRead, Situation, State, owner_of, packet_counts
+from tasuki.rollout.counters import CopyId, counting_copies, take_checkpoints
+from tasuki.rollout.state import Arrays
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
 
 _REGISTERS_AT_ONCE = 8
+_CHECKPOINT_EVERY_S = 5.0
+_CELLS_PER_S = 20_000
+"""Checkpoints come less often if there are more counters than the leader can read beside its other work."""
+_COST_OF_A_READ = 100
+"""In cells."""
+_LOOK_FOR_RETURNS_EVERY_S = 0.25
 
 
 async def read_cells(fleet: Fleet, holders: Mapping[str, tuple[str, ...]]) -> dict[str, CellsRead]:
@@ -43,3 +52,80 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
         else:
             return CellsRead(tuple(pages), frozenset(firsts))
     return CellsRead()
+
+
+class Checkpoints:
+    """Stores the counters of copies that are in use, now and then. See `rollout/counters.py`."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        situation: Callable[[], Situation],
+        change: Callable[[Callable[[Situation], State]], Awaitable[State]],
+    ) -> None:
+        self._fleet = fleet
+        self._situation = situation
+        self._change = change
+        self._packets_when_read: dict[CopyId, int] = {}
+
+    async def keep_up(self) -> None:
+        """Until cancelled, store the counters of each deployment that has had packets since the last time."""
+        while True:
+            await asyncio.sleep(_CHECKPOINT_EVERY_S)
+            situation = self._situation()
+            copies = list(counting_copies(situation.state))
+            counts = packet_counts(situation.state) if copies else {}
+            earlier, self._packets_when_read = self._packets_when_read, {}
+            due: dict[str, dict[CopyId, int]] = {}
+            for copy in copies:
+                if (counted := counts.get(owner_of(copy.segment))) is None:
+                    continue
+                if earlier.get(copy) == counted.total():
+                    self._packets_when_read[copy] = counted.total()
+                else:
+                    due.setdefault(owner_of(copy.segment), {})[copy] = counted.total()
+            for packets in due.values():
+                read = await self.take(list(packets))
+                self._packets_when_read.update({copy: packets[copy] for copy in read})
+                cells = sum(len(each) for arrays in read.values() for each in arrays.values())
+                await asyncio.sleep((cells + len(packets) * _COST_OF_A_READ) / _CELLS_PER_S)
+
+    async def follow_returns(self) -> None:
+        """Until cancelled, read each copy that had cells set without it, as soon as it is back."""
+        while True:
+            await asyncio.sleep(_LOOK_FOR_RETURNS_EVERY_S)
+            state, overruled = self._situation().state, []
+            for switch, checkpoint in state.checkpoints.items():
+                tally = state.tallies[switch]
+                overruled += [
+                    CopyId(switch, each, tally.boot, tally.pipeline) for each in checkpoint.overruled
+                ]
+            await self.take(overruled)
+
+    async def take(self, copies: list[CopyId]) -> dict[CopyId, Arrays]:
+        """Read and store these copies' counters. Returns those that it could."""
+        found = await asyncio.gather(*map(self._read, copies))
+        read = {copy: arrays for copy, arrays in zip(copies, found, strict=True) if arrays is not None}
+        try:
+            if read:
+                await self._change(partial(take_checkpoints, read=read))
+        except TasukiError:
+            return {}
+        return read
+
+    async def _read(self, copy: CopyId) -> Arrays | None:
+        """An answer counts only if the switch has the same pipeline before and after it."""
+        with contextlib.suppress(TasukiError):
+            if self._is_there(copy):
+                arrays = await self._fleet.read_counters(copy.switch, copy.segment)
+                return arrays if self._is_there(copy) else None
+        return None
+
+    def _is_there(self, copy: CopyId) -> bool:
+        situation = self._situation()
+        if (
+            not situation.up(copy.switch)
+            or situation.state.node(copy.switch).pipeline.number != copy.pipeline
+        ):
+            return False
+        return situation.observed.reports[copy.switch].boot == copy.boot

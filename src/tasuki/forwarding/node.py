@@ -177,7 +177,8 @@ class NodeReport:
 
     `counts` are totals since boot, by deployment: `entered`, `replicated`, `delivered`, and each drop reason.
     `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry
-    runs, by segment and array, so that they can be saved before the switch is touched.
+    runs, by segment and array, so that they can be saved before the switch is touched. The other segments
+    that have counters are `counting`.
     `rejected` says why the switch refused the config of `rejected_revision`, until it applies a later one.
     `once_admitted` is the final `admitted` of the last generations that a switch removed. One that was
     frozen may be told to remove a generation before it has reported all that it took in.
@@ -201,3 +202,4 @@ class NodeReport:
     """Whether each neighbour that it is to probe answers. One of which that is not known yet is left out."""
     has_left: bool = False
     """It has said goodbye to its neighbours, and is about to restart. So its counts are final."""
+    counting: tuple[str, ...] = ()

@@ -18,7 +18,7 @@ From there until it is live
  9. `planner`      one step, which calls the next three
 10. `switches`     drain and reprogram
 11. `routes`       who needs new routes, and which  [buffering, links]
-12. `generations`  install, commit and close them  [configs, custody, losses, accounts]
+12. `generations`  install, commit and close them  [configs, custody, losses, accounts, counters, totals]
 
 The others build on those twelve. `upkeep` moves copies unasked, and `hardware/` changes the fabric or the
 software. `stopping` and `restoring` take a cluster down and up. `status`, `forecast`, `phases` and
@@ -26,7 +26,7 @@ software. `stopping` and `restoring` take a cluster down and up. `status`, `fore
 """
 
 from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, tenancy
-from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
+from tasuki.rollout.accounts import packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.clock import SteadyClock
 from tasuki.rollout.freshness import Freshness
@@ -77,6 +77,7 @@ from tasuki.rollout.status import (
     maintenance_progress,
     waiting_for,
 )
+from tasuki.rollout.totals import add_cells, owner_of
 
 __all__ = [
     "DEFAULT_POLICY",

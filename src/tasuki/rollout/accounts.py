@@ -5,43 +5,30 @@ to its deployments' *totals*. A deployment's counts are the sum of both.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
-from typing import NamedTuple
 
 from tasuki.forwarding import NO_DEPLOYMENT, NodeReport, Phase
+from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Cells, Generation, State, Tally, Totals
-
-
-class CopyId(NamedTuple):
-    """A segment on a switch, with the boot and the pipeline that its counters have counted since."""
-
-    switch: str
-    segment: str
-    boot: str
-    pipeline: int
-
-
-def owner_of(segment: str) -> str:
-    """Return the id of a segment's deployment, with which the segment's own id begins."""
-    return segment.split(":", 1)[0]
-
+from tasuki.rollout.state import Generation, State, Tally, Totals
+from tasuki.rollout.totals import add_to_totals, is_kept
 
 # Packets and counters
 
 
-def absorb(state: State, node: str, report: NodeReport, before_restart: NodeReport | None) -> None:
+def absorb(
+    state: State, node: str, report: NodeReport, before_restart: NodeReport | None, now_s: float
+) -> None:
     """Take in a node's counts. What it has forgotten since the last report moves to the totals."""
     tally = state.tallies.get(node) or Tally()
     if (report.boot, report.sequence) == (tally.boot, tally.sequence):
         return
     if before_restart and before_restart.has_left and before_restart.boot == tally.boot != report.boot:
-        absorb(state, node, before_restart, None)
+        absorb(state, node, before_restart, None, now_s)
         tally = state.tallies[node]
     if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
-        for segment, arrays in tally.counters.items():
-            add_to_totals(state, owner_of(segment), counters=arrays)
+        retire_pipeline(state, node, now_s)
         tally = replace(tally, counters={})
     if report.boot != tally.boot:
         for deployment, counts in _last_counts(tally, before_restart).items():
@@ -59,7 +46,7 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
         if progress.admitted:
             admitted[number] = progress.admitted
     left = state.generations.keys() & {*tally.left, *(report.generations if report.has_left else ())}
-    kept = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
+    kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
     state.tallies[node] = Tally(
         boot=report.boot,
         sequence=report.sequence,
@@ -72,6 +59,7 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
         elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
         closed=tuple(sorted(closed)),
         left=tuple(sorted(left)),
+        counting=report.counting,
     )
 
 
@@ -81,7 +69,7 @@ def with_latest_counts(given: State, observed: Observed) -> State:
     for node, tally in given.tallies.items():
         for report in (observed.reports.get(node), observed.before_restart.get(node)):
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
-                kept = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
+                kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
                 state.tallies[node] = replace(tally, counts=kept)
     return state
 
@@ -97,12 +85,11 @@ def have_tallies_moved(before: State, after: State) -> bool:
     return False
 
 
-def retire_node(state: State, node: str) -> None:
+def retire_node(state: State, node: str, now_s: float) -> None:
     """Move the last counts of a node that has left the fabric to the totals."""
     tally = state.tallies[node]
+    retire_pipeline(state, node, now_s)
     del state.tallies[node]
-    for segment, arrays in tally.counters.items():
-        add_to_totals(state, owner_of(segment), counters=arrays)
     for deployment, counts in tally.counts.items():
         add_to_totals(state, deployment, counts=counts)
 
@@ -110,69 +97,6 @@ def retire_node(state: State, node: str) -> None:
 def _last_counts(tally: Tally, before_restart: NodeReport | None) -> Mapping[str, Mapping[str, int]]:
     """Return the last counts of the tally's boot. Later ones than its own may have been shown already."""
     return before_restart.counts if before_restart and before_restart.boot == tally.boot else tally.counts
-
-
-def _is_kept(state: State, deployment: str) -> bool:
-    return deployment in state.deployments or deployment == NO_DEPLOYMENT
-
-
-def add_to_totals(
-    state: State,
-    deployment: str,
-    *,
-    counts: Mapping[str, int] | None = None,
-    counters: Mapping[str, Cells] | None = None,
-    register_losses: int = 0,
-) -> None:
-    if not _is_kept(state, deployment):
-        return
-    totals = state.totals.get(deployment, Totals())
-    arrays = dict(totals.counters)
-    for name, cells in (counters or {}).items():
-        arrays[name] = add_cells([arrays.get(name, {}), cells])
-    summed = Counter(totals.counts) + Counter(counts)
-    state.totals[deployment] = Totals(dict(summed), arrays, totals.register_losses + register_losses)
-
-
-def add_cells(arrays: Iterable[Cells]) -> Cells:
-    total: dict[int, tuple[int, int]] = {}
-    for cells in arrays:
-        for index, (packets, size_bytes) in cells.items():
-            before = total.get(index, (0, 0))
-            total[index] = before[0] + packets, before[1] + size_bytes
-    return total
-
-
-def set_counters(
-    given: Situation, deployment: str, wanted: Mapping[str, Cells], read: Mapping[CopyId, Mapping[str, Cells]]
-) -> State:
-    """Correct a deployment's totals, so that some cells add up to what is wanted. `read` is what copies held.
-
-    A correction may be negative. So what it cancels is saved in the tallies, lest a crash take that away.
-    """
-    state = given.draft().state
-    for copy, arrays in read.items():
-        tally = state.tallies.get(copy.switch)
-        if tally and (tally.boot, tally.pipeline) == (copy.boot, copy.pipeline):
-            saved = dict(tally.counters.get(copy.segment, {}))
-            for name in wanted.keys() & arrays.keys():
-                cells = saved[name] = dict(saved.get(name, {}))
-                for cell in wanted[name].keys() & arrays[name].keys():
-                    cells[cell] = max(cells.get(cell, (0, 0)), arrays[name][cell])
-            if saved:
-                state.tallies[copy.switch] = replace(tally, counters={**tally.counters, copy.segment: saved})
-
-    parts = [state.totals.get(deployment, Totals()).counters]
-    for tally in state.tallies.values():
-        parts += [arrays for segment, arrays in tally.counters.items() if owner_of(segment) == deployment]
-    corrections: dict[str, dict[int, tuple[int, int]]] = {name: {} for name in wanted}
-    for name, cells_wanted in wanted.items():
-        stored = add_cells(part.get(name, {}) for part in parts)
-        for cell, (packets, size_bytes) in cells_wanted.items():
-            stored_packets, stored_bytes = stored.get(cell, (0, 0))
-            corrections[name][cell] = packets - stored_packets, size_bytes - stored_bytes
-    add_to_totals(state, deployment, counters=corrections)
-    return state
 
 
 def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict[str, Counter[str]]:

@@ -23,11 +23,11 @@ from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
 from tasuki.place.network import View
 from tasuki.rollout import custody
-from tasuki.rollout.accounts import owner_of
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, Stage, Wait
+from tasuki.rollout.totals import owner_of
 
 
 class _Group(NamedTuple):

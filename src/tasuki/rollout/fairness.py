@@ -14,10 +14,10 @@ from functools import partial
 from tasuki.errors import ForbiddenError, UnavailableError
 from tasuki.fabric import Fabric, Service
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, Occupancy, Placement
-from tasuki.rollout.accounts import owner_of
 from tasuki.rollout.room import Wanted
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, State
+from tasuki.rollout.totals import owner_of
 
 _ASK = "Trying again will not help until you hold less, or the operator raises"
 

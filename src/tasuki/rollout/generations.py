@@ -14,6 +14,7 @@ from tasuki.rollout.phases import note_moments
 from tasuki.rollout.routes import would_abandon_packets
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
+from tasuki.rollout.totals import owner_of
 
 
 def advance(situation: Situation, deployment: Deployment) -> None:
@@ -89,7 +90,7 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
 def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collection[str] = ()) -> None:
     """Drop what a planned stop saved, once the switches have it or the deployment has no more use for it."""
     for register in list(state.saved_cells):
-        if accounts.owner_of(register) == deployment.id and register not in keeping:
+        if owner_of(register) == deployment.id and register not in keeping:
             del state.saved_cells[register]
 
 

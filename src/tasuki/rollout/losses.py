@@ -17,11 +17,11 @@ from dataclasses import replace
 from itertools import pairwise
 
 from tasuki.forwarding import Phase
-from tasuki.rollout.accounts import add_to_totals
 from tasuki.rollout.indexed import cached_while_alive, difference
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Elsewhere, Generation, Stage, State
+from tasuki.rollout.totals import add_to_totals
 
 
 def count_losses(situation: Situation, generation: Generation) -> Generation:

@@ -94,7 +94,9 @@ def _take_in_reports(situation: Situation, before: State) -> None:
             if before.node(node).boot:
                 restarted.append(node)
             _admit_boot(situation, node, report.boot)
-        accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
+        accounts.absorb(
+            situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
+        )
     losses.date_reports(situation, before, reporters)
     situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:

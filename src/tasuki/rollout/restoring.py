@@ -16,6 +16,7 @@ from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Event, Generations, Nodes, Release, State
 from tasuki.rollout.stopping import without_routes
+from tasuki.rollout.totals import add_to_totals
 
 
 def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -> State:
@@ -24,13 +25,13 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     state.serial = max(state.serial, after_serial)
     for generation in state.generations.values():
         if generation.lost:
-            accounts.add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
+            add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
     _book_unsaved_registers(state, fabric, now_s)
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for deployment in saved.deployments.values():
         state.deployments[deployment.id] = without_routes(deployment)
     for node in saved.tallies.keys() - fabric.neighbours.keys():
-        accounts.retire_node(state, node)
+        accounts.retire_node(state, node, now_s)
     for name, request in saved.maintenance.items():
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))

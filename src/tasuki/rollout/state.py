@@ -18,6 +18,7 @@ from tasuki.split.result import COMPILER_VERSION
 KEPT_EVENTS = 4096
 
 Cells = Mapping[int, tuple[int, int]]
+Arrays = Mapping[str, Cells]
 
 
 @dataclass(frozen=True, slots=True)
@@ -335,6 +336,7 @@ class Tally:
 
     `deleted` are the deployments that no longer exist, and of which the node still reports counts.
     `closed` are the generations that it has reported as closed, in this boot or an earlier one.
+    `counting` are the segments that may have counted more than `counters` says.
     """
 
     boot: str = ""
@@ -349,6 +351,18 @@ class Tally:
     closed: tuple[int, ...] = ()
     left: tuple[int, ...] = ()
     """The generations of which it gave its final counts as it left, to be restarted."""
+    counting: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    """The counters that were last read from a switch, by segment. They are of the pipeline of its tally.
+
+    `overruled` has the cells that were set while it was silent, with what they were taken to hold.
+    """
+
+    counters: Mapping[str, Arrays] = field(default_factory=dict)
+    overruled: Mapping[str, Arrays] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -358,6 +372,7 @@ class Totals:
     counts: Mapping[str, int] = field(default_factory=dict)
     counters: Mapping[str, Cells] = field(default_factory=dict)
     register_losses: int = 0
+    counter_losses: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -475,6 +490,7 @@ class State:
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
     tallies: IndexedTable[str, Tally] = field(default_factory=IndexedTable)
+    checkpoints: dict[str, Checkpoint] = field(default_factory=dict)
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
     saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)

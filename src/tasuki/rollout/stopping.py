@@ -17,6 +17,7 @@ from itertools import chain
 
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, custody, generations, losses
+from tasuki.rollout.counters import counting_copies
 from tasuki.rollout.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.routes import NO_ROUTES
 from tasuki.rollout.situation import Situation
@@ -113,6 +114,8 @@ def _unsaved(situation: Situation) -> list[str]:
         for register in sorted(empty.keepers):
             switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
             unsaved.append(f"the register {register} on {switches}")
+    if silent := {copy.switch for copy in counting_copies(state)} - situation.observed.dead:
+        unsaved.append(f"the latest counts on {', '.join(sorted(silent))}")
     return unsaved
 
 
@@ -173,8 +176,9 @@ def _closing(state: State) -> list[Generation]:
 
 
 def _count_unclosed(situation: Situation) -> int:
-    """Count the shares of generations that nodes in reach have yet to close."""
-    unclosed = 0
+    """Count the shares of generations that nodes in reach have yet to close, and those that still count."""
+    reports = situation.observed.reports
+    unclosed = sum(situation.up(node) for node, report in reports.items() if report.counting)
     for generation in _closing(situation.state):
         in_reach = filter(situation.up, generation.routing.entries)
         unclosed += sum(not situation.reached(node, generation, Phase.CLOSED) for node in in_reach)
@@ -186,7 +190,7 @@ def _save_counts(given: Situation) -> State:
     situation = given.draft()
     state = situation.state
     for node, report in situation.observed.reports.items():
-        accounts.absorb(state, node, report, situation.observed.before_restart.get(node))
+        accounts.absorb(state, node, report, situation.observed.before_restart.get(node), situation.now_s)
     losses.date_reports(situation, given.state, situation.observed.reports)
     for deployment in list(state.deployments.values()):
         generations.advance(situation, deployment)

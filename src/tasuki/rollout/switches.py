@@ -111,7 +111,9 @@ def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
 
 def _is_empty(situation: Situation, switch: str) -> bool:
     """Say whether no packet and no register write can be on a switch, or come to it, nor any cells."""
-    if custody.is_keeper(situation, switch):
+    if custody.is_keeper(situation, switch) or (
+        situation.up(switch) and situation.observed.reports[switch].counting
+    ):
         return False
     for generation in situation.state.generations.values():
         if switch not in generation.routing.entries:

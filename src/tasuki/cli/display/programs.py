@@ -131,6 +131,10 @@ def counters(shown: api.Counters) -> Lines:
     yield table(("COUNTER", ">INDEX", ">PACKETS", ">BYTES"), rows) if rows else "No counter has counted yet."
     if shown.unreachable:
         yield plain(f"The latest counts of {few(shown.unreachable)} may be missing.", "yellow")
+    if shown.losses:
+        yield plain(
+            f"Counts may have been lost {counted(shown.losses, 'time')}, with a failed switch.", "yellow"
+        )
 
 
 def registers(found: Sequence[api.Register], *, in_full: bool) -> Lines:

@@ -1,7 +1,8 @@
 """A program's counters and registers, by their names in its source.
 
 A counter is the sum of what all copies of its segment have ever counted, and a write to one only adds a
-correction to that sum, so it needs no switch to be reachable. A register has one owner, which is asked.
+correction to that sum. Both need every copy that is counting and not known to be dead. A register has
+one owner, which is asked.
 """
 
 import asyncio
@@ -17,13 +18,15 @@ from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, add_cells, owner_of
-from tasuki.rollout.accounts import CopyId, set_counters
+from tasuki.rollout.counters import CopyId, counting_copies, is_overruled, last_known, set_counters
 from tasuki.rollout.routes import holders_of
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 
 MOST_ATTEMPTS = 20
 LONGEST_WAIT_FOR_AN_OWNER_S = 10.0
+LONGEST_WAIT_FOR_A_COPY_S = 3.0
 _RETRY_AFTER_S = 0.02
+_ASK_COPIES_AGAIN_AFTER_S = 0.2
 _FILLED_IN_ONE_ORDER = 1 << 16
 _COST_OF_A_FILL = 64
 """In words."""
@@ -54,11 +57,20 @@ class RegisterWrite:
 
 @dataclass(frozen=True, slots=True)
 class Counts:
-    """`arrays` has the sums, and `live` what each copy that could be reached held."""
+    """`arrays` has the sums, and `live` what each copy that could be reached held.
+
+    The sums lack the latest counts of the `silent` copies, which may yet come back with them.
+    """
 
     arrays: Arrays
     live: Mapping[CopyId, Arrays]
     unreachable: tuple[str, ...]
+    silent: tuple[CopyId, ...]
+
+    def require_whole(self) -> None:
+        if self.silent:
+            switches = ", ".join(sorted({copy.switch for copy in self.silent}))
+            raise UnavailableError(f"The counters are not known while {switches} cannot be reached.")
 
 
 # Counters
@@ -73,8 +85,22 @@ async def read_counters(leader: Leader, deployment: Deployment) -> api.Counters:
             if packets or size_bytes
         )
     return api.Counters(
-        arrays={n: cells for n, cells in arrays.items() if cells}, unreachable=counts.unreachable
+        arrays={n: cells for n, cells in arrays.items() if cells},
+        unreachable=counts.unreachable,
+        losses=leader.state.totals.get(deployment.id, Totals()).counter_losses,
     )
+
+
+async def wait_for_counts(
+    leader: Leader, deployment: Deployment, *, of: Sequence[CounterWrite] | None = None
+) -> Counts:
+    """As `read_counts`, but give silent copies a moment to answer, or to prove dead."""
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_A_COPY_S
+    while True:
+        counts = await read_counts(leader, deployment, of=of)
+        if not counts.silent or time.monotonic() >= deadline_s:
+            return counts
+        await asyncio.sleep(_ASK_COPIES_AGAIN_AFTER_S)
 
 
 async def read_counts(
@@ -87,6 +113,9 @@ async def read_counts(
     """
     only = None if of is None else _cells_of(of)
     for _ in range(MOST_ATTEMPTS):
+        await leader.checkpoints.take(
+            [c for c in _copies(leader.state, deployment) if is_overruled(leader.state, c)]
+        )
         before = leader.situation()
         copies = _copies(before.state, deployment)
         read = await asyncio.gather(*(_read_copy(leader, before, copy, only) for copy in copies))
@@ -94,19 +123,32 @@ async def read_counts(
             break
     else:
         raise UnavailableError(f"The switches of {deployment.name} keep changing.")
-    live = {copy: arrays for copy, arrays in zip(copies, read, strict=True) if arrays is not None}
-    latest = dict(_reported(before.state, deployment))
+    live = {}
+    for copy, arrays in zip(copies, read, strict=True):
+        if arrays is not None and not is_overruled(before.state, copy):
+            live[copy] = arrays
+    latest = dict(last_known(before.state, deployment.id))
     latest.update(((copy.switch, copy.segment), arrays) for copy, arrays in live.items())
     totals = before.state.totals.get(deployment.id, Totals()).counters
     unreachable = {copy.switch for copy in copies if copy not in live}
     parts = [part if only is None else _narrowed(part, only) for part in (totals, *latest.values())]
-    return Counts(_summed(parts), live, tuple(sorted(unreachable)))
+    missing = [
+        copy
+        for copy in counting_copies(before.state)
+        if owner_of(copy.segment) == deployment.id and copy not in live
+    ]
+    unreachable.update(copy.switch for copy in missing)
+    silent = tuple(copy for copy in missing if copy.switch not in before.observed.dead)
+    return Counts(_summed(parts), live, tuple(sorted(unreachable)), silent)
 
 
 async def write_counters(
     leader: Leader, deployment: Deployment, counts: Counts, writes: Sequence[CounterWrite]
 ) -> None:
-    """Durably set some cells, as of when `counts` were read."""
+    """Durably set some cells, as of when `counts` were read.
+
+    A cell that has ever counted may be ahead on the silent copies, and is set even if it seems right.
+    """
     wanted: dict[str, dict[int, tuple[int, int]]] = defaultdict(dict)
     for write in writes:
         cells = (
@@ -116,10 +158,16 @@ async def write_counters(
     changes = {}
     for name, cells_wanted in wanted.items():
         present = counts.arrays.get(name, {})
-        if changed := {cell: new for cell, new in cells_wanted.items() if present.get(cell, (0, 0)) != new}:
+        doubtful = present if counts.silent else {}
+        changed = {
+            cell: new
+            for cell, new in cells_wanted.items()
+            if present.get(cell, (0, 0)) != new or cell in doubtful
+        }
+        if changed:
             changes[name] = changed
     if changes:
-        await leader.change(lambda now: set_counters(now, deployment.id, changes, counts.live))
+        await leader.change(lambda now: set_counters(now, deployment.id, changes, counts.live, counts.silent))
 
 
 def _cells_of(writes: Sequence[CounterWrite]) -> dict[str, tuple[int, ...] | None]:
@@ -137,13 +185,6 @@ def _copies(state: State, deployment: Deployment) -> list[CopyId]:
         for segment in node.pipeline.segments
         if owner_of(segment.id) == deployment.id and (tally := state.tallies.get(switch))
     ]
-
-
-def _reported(state: State, deployment: Deployment) -> Iterator[tuple[tuple[str, str], Arrays]]:
-    for switch, tally in state.tallies.items():
-        for segment, arrays in tally.counters.items():
-            if owner_of(segment) == deployment.id:
-                yield (switch, segment), arrays
 
 
 async def _read_copy(
@@ -289,7 +330,8 @@ def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill
 
 async def clear_arrays(leader: Leader, deployment: Deployment) -> None:
     """Set every counter and register to 0. Both would otherwise last through an edit."""
-    counts = await read_counts(leader, deployment)
+    counts = await wait_for_counts(leader, deployment)
+    counts.require_whole()
     await write_counters(leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays])
     for name in _registers_of(leader.state, deployment):
         await write_register(leader, deployment, name, [RegisterWrite(name, None)])

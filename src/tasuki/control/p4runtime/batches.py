@@ -132,10 +132,9 @@ async def _write_once(
         batch.stop_if_atomic()
 
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
-    counters = _counter_writes(batch)
-    if counters:
+    if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
-    counts = await arrays.read_counts(switch.leader, switch.deployment, of=counters) if counters else None
+    counts = await _read_counts(switch, batch)
     is_only_entries = batch.is_only_entries and not needs_an_edit
     if earlier:
         batch.follow(earlier)
@@ -151,6 +150,19 @@ async def _write_once(
     if repeatable and batch.plans and not is_only_entries:
         await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
     return batch
+
+
+async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
+    """Read the cells that a batch sets. Only if those are new entries' can it do without a silent copy."""
+    counting = [plan for plan in batch.plans.values() if plan.counter]
+    counters = _counter_writes(batch)
+    if not counters:
+        return None
+    if all(plan.update and plan.update.verb is Verb.INSERT for plan in counting):
+        return await arrays.read_counts(switch.leader, switch.deployment, of=counters)
+    counts = await arrays.wait_for_counts(switch.leader, switch.deployment, of=counters)
+    counts.require_whole()
+    return counts
 
 
 async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], pipeline: Pipeline) -> _Batch:

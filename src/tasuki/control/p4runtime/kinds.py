@@ -65,7 +65,9 @@ class Reader:
 
     async def count(self, counter: str, cell: int) -> tuple[int, int]:
         if self._counts is None:
-            self._counts = (await cells.read_counts(self.switch.leader, self.switch.deployment)).arrays
+            counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment)
+            counts.require_whole()
+            self._counts = counts.arrays
         return self._counts.get(counter, {}).get(cell, (0, 0))
 
 

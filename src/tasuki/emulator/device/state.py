@@ -124,6 +124,9 @@ class Device:
             generations=self._progress(),
             counts=self.node.counts(),
             idle_counters={name: held for name, held in self._idle_counters.items() if any(held.values())},
+            counting=tuple(
+                sorted(name for name in running if self.tables.segments[name].engine.has_counters)
+            ),
             rejected=self._rejected,
             rejected_revision=self._rejected_revision,
             once_admitted=self.node.once_admitted(),

@@ -178,6 +178,10 @@ class RunningSegment:
         replica.attach(runner)
         return runner
 
+    @property
+    def has_counters(self) -> bool:
+        return not all(map(is_added, self._counters | self._direct))
+
     def counters(self) -> dict[str, Counts]:
         """The (packets, bytes) of every cell that has counted, by array.
 

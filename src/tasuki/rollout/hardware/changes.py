@@ -329,7 +329,7 @@ def _finish(situation: Situation, topology: Topology, change: FabricChange) -> N
             del state.generations[generation.number]
     for name in sorted(retired):
         if name in state.tallies:
-            accounts.retire_node(state, name)
+            accounts.retire_node(state, name, situation.now_s)
         if name in state.nodes:
             del state.nodes[name]
     state.hold_downs = {k: at_s for k, at_s in state.hold_downs.items() if _ends(link_ends(k)) in links}

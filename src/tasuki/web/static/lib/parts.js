@@ -31,6 +31,7 @@ const EVENT_TONES = new Map(
     rejected: "bad",
     packets_lost: "bad",
     register_writes_lost: "bad",
+    counts_lost: "bad",
   }),
 );
 

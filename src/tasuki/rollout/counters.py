@@ -1,0 +1,176 @@
+"""What is stored of a program's counters, so that a crash takes only the latest counts, and says so.
+
+A copy of a segment counts from when it was loaded, and its counts only rise. While no route can run it, its
+switch reports them, and they are in the switch's *tally*. While it is `counting`, the leader reads them now
+and then into a *checkpoint*. When the pipeline goes, the higher of the two moves to the deployment's totals.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+from typing import NamedTuple
+
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Arrays, Cells, Checkpoint, Event, State, Tally, Totals
+from tasuki.rollout.totals import add_cells, add_to_totals, owner_of
+
+
+class CopyId(NamedTuple):
+    """A segment on a switch, with the boot and the pipeline that its counters have counted since."""
+
+    switch: str
+    segment: str
+    boot: str
+    pipeline: int
+
+
+def counting_copies(state: State) -> Iterator[CopyId]:
+    """Yield the copies whose counters may be ahead of what is stored."""
+    for switch, tally in state.tallies.items():
+        for segment in tally.counting:
+            yield CopyId(switch, segment, tally.boot, tally.pipeline)
+
+
+def last_known(state: State, deployment: str) -> Iterator[tuple[tuple[str, str], Arrays]]:
+    """Yield the stored counts of each of a deployment's copies, by switch and segment."""
+    for switch, tally in state.tallies.items():
+        for segment in _segments(state, switch, tally):
+            if owner_of(segment) == deployment:
+                yield (switch, segment), _stored(state, switch, segment)
+
+
+def is_overruled(state: State, copy: CopyId) -> bool:
+    """Say whether some cells of a copy were set while it was silent, and it has not been read since."""
+    checkpoint = state.checkpoints.get(copy.switch)
+    return checkpoint is not None and copy.segment in checkpoint.overruled
+
+
+def take_checkpoints(given: Situation, read: Mapping[CopyId, Arrays]) -> State:
+    """Store all that these copies have counted. Cancel what one has in cells that were set without it."""
+    state = given.draft().state
+    for copy, arrays in read.items():
+        if not _is_loaded(state, copy):
+            continue
+        _raise_checkpoint(state, copy, arrays)
+        checkpoint = state.checkpoints.get(copy.switch, Checkpoint())
+        if (assumed := checkpoint.overruled.get(copy.segment)) is None:
+            continue
+        others = {segment: each for segment, each in checkpoint.overruled.items() if segment != copy.segment}
+        state.checkpoints[copy.switch] = replace(checkpoint, overruled=others)
+        if corrections := _differences(assumed, _stored(state, copy.switch, copy.segment)):
+            add_to_totals(state, owner_of(copy.segment), counters=corrections)
+            message = (
+                f"Counts on {copy.switch} may have been lost, from entries that were inserted without it."
+            )
+            _book_loss(state, owner_of(copy.segment), copy.switch, message, given.now_s)
+    return state
+
+
+def set_counters(
+    given: Situation,
+    deployment: str,
+    wanted: Arrays,
+    read: Mapping[CopyId, Arrays],
+    silent: tuple[CopyId, ...],
+) -> State:
+    """Correct a deployment's totals, so that some cells add up to what is wanted. `read` is what copies held.
+
+    A correction may be negative. So what it cancels is stored too, lest a crash take that away. The `silent`
+    copies are taken to hold what is stored of them, and are put right when they answer.
+    """
+    state = given.draft().state
+    parts = dict(last_known(state, deployment))
+    for copy, arrays in read.items():
+        if _is_loaded(state, copy):
+            _raise_checkpoint(state, copy, _narrowed_to(wanted, arrays))
+            parts[copy.switch, copy.segment] = arrays
+    for copy in silent:
+        if _is_loaded(state, copy):
+            _overrule(state, copy, _narrowed_to(wanted, parts.get((copy.switch, copy.segment), {})))
+    counted = [state.totals.get(deployment, Totals()).counters, *parts.values()]
+    present = {name: add_cells(_narrowed_to(wanted, part)[name] for part in counted) for name in wanted}
+    add_to_totals(state, deployment, counters=_differences(wanted, present))
+    return state
+
+
+def retire_pipeline(state: State, switch: str, now_s: float) -> None:
+    """Move the counts of a pipeline that has gone to the totals. Book the copies that were still counting."""
+    tally = state.tallies.get(switch) or Tally()
+    for segment in _segments(state, switch, tally):
+        add_to_totals(state, owner_of(segment), counters=_stored(state, switch, segment))
+    state.checkpoints.pop(switch, None)
+    for deployment in sorted({owner_of(segment) for segment in tally.counting} & state.deployments.keys()):
+        _book_loss(state, deployment, switch, f"The latest counts on {switch} may have been lost.", now_s)
+
+
+def _book_loss(state: State, deployment: str, switch: str, message: str, now_s: float) -> None:
+    add_to_totals(state, deployment, counter_losses=1)
+    state.record(Event(now_s, "counts_lost", message, deployment=deployment, switches=(switch,)))
+
+
+def _is_loaded(state: State, copy: CopyId) -> bool:
+    tally = state.tallies.get(copy.switch)
+    return tally is not None and (tally.boot, tally.pipeline) == (copy.boot, copy.pipeline)
+
+
+def _segments(state: State, switch: str, tally: Tally) -> list[str]:
+    checkpoint = state.checkpoints.get(switch)
+    return list({**tally.counters, **checkpoint.counters} if checkpoint else tally.counters)
+
+
+def _stored(state: State, switch: str, segment: str) -> Arrays:
+    """Return a copy's highest stored counts. Cells that are overruled stay as they were taken to be."""
+    reported, checkpoint = state.tallies[switch].counters.get(segment, {}), state.checkpoints.get(switch)
+    if checkpoint is None:
+        return reported
+    arrays = _highest(reported, checkpoint.counters.get(segment, {}))
+    for name, assumed in checkpoint.overruled.get(segment, {}).items():
+        arrays[name] = {**arrays.get(name, {}), **assumed}
+    return arrays
+
+
+def _raise_checkpoint(state: State, copy: CopyId, arrays: Arrays) -> None:
+    checkpoint = state.checkpoints.get(copy.switch, Checkpoint())
+    earlier = checkpoint.counters.get(copy.segment, {})
+    if (highest := _highest(earlier, arrays)) != earlier:
+        state.checkpoints[copy.switch] = replace(
+            checkpoint, counters={**checkpoint.counters, copy.segment: highest}
+        )
+
+
+def _overrule(state: State, copy: CopyId, assumed: Arrays) -> None:
+    checkpoint = state.checkpoints.get(copy.switch, Checkpoint())
+    arrays = dict(checkpoint.overruled.get(copy.segment, {}))
+    for name, cells in assumed.items():
+        arrays[name] = {**arrays.get(name, {}), **cells}
+    state.checkpoints[copy.switch] = replace(
+        checkpoint, overruled={**checkpoint.overruled, copy.segment: arrays}
+    )
+
+
+def _highest(earlier: Arrays, later: Arrays) -> dict[str, Cells]:
+    arrays = dict(earlier)
+    for name, cells in later.items():
+        known = earlier.get(name, {})
+        if higher := {cell: count for cell, count in cells.items() if count > known.get(cell, (0, 0))}:
+            arrays[name] = {**known, **higher}
+    return arrays
+
+
+def _narrowed_to(wanted: Arrays, arrays: Arrays) -> dict[str, Cells]:
+    """Return what `arrays` has in each cell that is `wanted`, even if that is 0."""
+    narrowed: dict[str, Cells] = {}
+    for name, cells in wanted.items():
+        held = arrays.get(name, {})
+        narrowed[name] = {cell: held.get(cell, (0, 0)) for cell in cells}
+    return narrowed
+
+
+def _differences(wanted: Arrays, present: Arrays) -> dict[str, Cells]:
+    """Return what must be added to the cells that are `present` to make them as `wanted`."""
+    differences: dict[str, dict[int, tuple[int, int]]] = {}
+    for name, cells in wanted.items():
+        for cell, (packets, size_bytes) in cells.items():
+            had = present.get(name, {}).get(cell, (0, 0))
+            if had != (packets, size_bytes):
+                differences.setdefault(name, {})[cell] = packets - had[0], size_bytes - had[1]
+    return dict(differences)

@@ -1,0 +1,46 @@
+"""A deployment's totals: its counts from boots, pipelines and generations that are gone."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.rollout.state import Cells, State, Totals
+
+
+def owner_of(segment: str) -> str:
+    """Return the id of a segment's deployment, with which the segment's own id begins."""
+    return segment.split(":", 1)[0]
+
+
+def is_kept(state: State, deployment: str) -> bool:
+    return deployment in state.deployments or deployment == NO_DEPLOYMENT
+
+
+def add_to_totals(
+    state: State,
+    deployment: str,
+    *,
+    counts: Mapping[str, int] | None = None,
+    counters: Mapping[str, Cells] | None = None,
+    register_losses: int = 0,
+    counter_losses: int = 0,
+) -> None:
+    if not is_kept(state, deployment):
+        return
+    totals = state.totals.get(deployment, Totals())
+    arrays = dict(totals.counters)
+    for name, cells in (counters or {}).items():
+        arrays[name] = add_cells([arrays.get(name, {}), cells])
+    summed = Counter(totals.counts) + Counter(counts)
+    state.totals[deployment] = Totals(
+        dict(summed), arrays, totals.register_losses + register_losses, totals.counter_losses + counter_losses
+    )
+
+
+def add_cells(arrays: Iterable[Cells]) -> Cells:
+    total: dict[int, tuple[int, int]] = {}
+    for cells in arrays:
+        for index, (packets, size_bytes) in cells.items():
+            before = total.get(index, (0, 0))
+            total[index] = before[0] + packets, before[1] + size_bytes
+    return total

@@ -1,0 +1,81 @@
+"""A counter is read whole or not at all, a write to one holds, and a crash takes only the latest counts."""
+
+import asyncio
+import signal
+from contextlib import contextmanager
+
+import grpc
+import pytest
+from finsy.proto import p4r
+
+from tasuki import store
+from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.store_access import reach_store
+from tasuki.control import ledger
+from tasuki.rollout import counters
+from tests.p4runtime.test_one_switch import TO_HOST
+from tests.support.p4runtime import IDS, INSERT, MODIFY, frame
+from tests.support.waiting import eventually
+
+CELL = p4r.CounterEntry(counter_id=IDS["seen"], index={"index": 3}, data={})
+
+
+def count(switch, packets: int):
+    controller = switch.primary()
+    controller.write((INSERT, TO_HOST))
+    for _ in range(packets):
+        switch.mark_of(frame(1, cell=3))
+    return controller
+
+
+def hosts(switch) -> set[str]:
+    return set(switch.rig.client.deployment(switch.name).hosts)
+
+
+def seen(switch) -> int:
+    arrays = switch.rig.client.counters(switch.name).arrays
+    return sum(cell.packets for name, cells in arrays.items() if name.endswith("seen") for cell in cells)
+
+
+@contextmanager
+def paused(switch, names):
+    def down():
+        return {each.name for each in switch.rig.client.cluster().failures}
+
+    switch.rig.cluster.signal(signal.SIGSTOP, *names)
+    try:
+        eventually(lambda: names <= down())
+        yield
+    finally:
+        switch.rig.cluster.signal(signal.SIGCONT, *names)
+    eventually(lambda: not down())
+
+
+def test_a_counter_is_neither_read_nor_set_without_a_silent_copy(switch):
+    controller = count(switch, 5)
+    with paused(switch, hosts(switch)):
+        with pytest.raises(grpc.RpcError) as raised:
+            controller.read(CELL)
+        assert raised.value.code() is grpc.StatusCode.UNAVAILABLE
+        assert controller.write((MODIFY, CELL)) == ["UNAVAILABLE"]
+    assert controller.read(CELL)[0].data.packet_count == 5
+
+
+def stored_counts(switch) -> int:
+    folder = switch.rig.cluster.state
+
+    async def read():
+        async with reach_store(Blueprint.read(folder.blueprint_file), folder) as opened:
+            return ledger.load_state(await store.read_ledger(opened))
+
+    state = asyncio.run(read())
+    known = counters.last_known(state, state.named(switch.name).id)
+    return sum(packets for _, arrays in known for packets, _ in arrays.get("ingress.seen", {}).values())
+
+
+def test_what_a_running_copy_has_counted_outlasts_its_crash_and_the_crash_is_reported(switch):
+    count(switch, 5)
+    eventually(lambda: stored_counts(switch) == 5)
+    switch.rig.cluster.signal(signal.SIGKILL, *hosts(switch))
+    eventually(lambda: switch.rig.client.counters(switch.name).losses)
+    assert seen(switch) == 5

@@ -1,0 +1,59 @@
+"""What the store knows of counters outlasts their switches, and what it does not know is reported."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.forwarding import NodeReport
+from tasuki.place import Network
+from tasuki.rollout import Deployment, Observed, Situation, State, Totals, accounts, counters
+from tests.rollout.scenario import small_clos
+
+SEGMENT = "a:x"
+COPY = counters.CopyId("s", SEGMENT, "first", 7)
+COUNTING = NodeReport("first", 1, pipeline=7, counting=(SEGMENT,))
+
+
+@pytest.fixture
+def situation():
+    state = State()
+    state.deployments["a"] = Deployment("a", "a", "", 1, 1)
+    accounts.absorb(state, "s", COUNTING, None, 0.0)
+    return Situation(Network(small_clos()), state, Observed(), 0.0)
+
+
+def hits(packets: int):
+    return {"hits": {3: (packets, 64 * packets)}}
+
+
+def read(situation: Situation, packets: int) -> Situation:
+    return replace(situation, state=counters.take_checkpoints(situation, {COPY: hits(packets)}))
+
+
+def after_a_restart(situation: Situation) -> Totals:
+    accounts.absorb(situation.state, "s", NodeReport("second", 1), None, 0.0)
+    return situation.state.totals["a"]
+
+
+def test_a_crash_takes_only_what_was_counted_since_the_checkpoint_and_is_reported(situation):
+    situation = read(situation, 1000)
+    assert after_a_restart(situation) == Totals(counters=hits(1000), counter_losses=1)
+    assert [event.kind for event in situation.state.events.values()] == ["counts_lost"]
+
+
+def test_a_copy_that_had_stopped_counting_loses_nothing(situation):
+    situation = read(situation, 1000)
+    idle = NodeReport("first", 2, pipeline=7, idle_counters={SEGMENT: hits(1200)})
+    accounts.absorb(situation.state, "s", idle, None, 0.0)
+    assert after_a_restart(situation) == Totals(counters=hits(1200))
+
+
+@pytest.mark.parametrize("is_read_again", [True, False])
+def test_a_cell_that_is_cleared_without_a_silent_copy_stays_clear(situation, is_read_again):
+    situation = read(situation, 150)
+    situation = replace(situation, state=counters.set_counters(situation, "a", hits(0), {}, (COPY,)))
+    if is_read_again:
+        situation = read(situation, 200)
+    idle = NodeReport("first", 2, pipeline=7, idle_counters={SEGMENT: hits(200)})
+    accounts.absorb(situation.state, "s", idle, None, 0.0)
+    assert after_a_restart(situation).counters == hits(0)
