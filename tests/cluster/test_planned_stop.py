@@ -76,11 +76,20 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
         assert (stopped.state, stopped.waiting_for) == ("rolling_out", "the cluster to start again")
 
         rig.client.start_cluster()
-        seen, cells, entered, delivered, drops, register_losses = held_by(rig, "app")
-        assert (cells, delivered, register_losses) == ({3: 7}, seen, 0)
-        assert Counter(drops) == Counter(no_path=entered - delivered)  # What came after the stop.
-        rig.send(100, FRAME)
-        eventually(lambda: held_by(rig, "app")[0] == seen + 1)
+        rig.client.wait_until_live("app", 1)
+        assert held_by(rig, "app")[1] == {3: 7}
+        # What came just before the start may have been kept, and enters ahead of this longer frame.
+        rig.send(100, FRAME + b"!")
+        eventually(lambda: rig.client.counters("app").arrays["ingress.seen"][0].size_bytes % len(FRAME))
+        seen = held_by(rig, "app")[0]
+        eventually(lambda: min(held_by(rig, "app")[2:4]) >= seen)
+
+        def is_accounted_for():
+            _, _, entered, delivered, drops, register_losses = held_by(rig, "app")
+            assert (delivered, register_losses) == (seen, 0)
+            return Counter(drops) == Counter(no_path=entered - delivered)  # What came after the stop.
+
+        eventually(is_accounted_for)
 
 
 def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path):

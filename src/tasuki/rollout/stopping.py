@@ -192,6 +192,10 @@ def _save_counts(given: Situation) -> State:
     for node, report in situation.observed.reports.items():
         accounts.absorb(state, node, report, situation.observed.before_restart.get(node), situation.now_s)
     losses.date_reports(situation, given.state, situation.observed.reports)
+    if accounts.have_tallies_moved(given.state, state):
+        situation.record(
+            "stopped", "The final counts are saved."
+        )  # Counts alone might not be stored at once.
     for deployment in list(state.deployments.values()):
         generations.advance(situation, deployment)
     return state
