@@ -103,6 +103,42 @@ async def test_a_peer_that_takes_no_answers_is_not_read_from():
     await until(lambda: wire.written.count(b"8 bytes!") == 3000)
 
 
+def serving(application):
+    config = uvicorn.Config(application, interface="asgi3", log_config=None, access_log=False)
+    server = BoundedConnection(
+        new_grpc_connection=None, config=config, server_state=ServerState(), app_state={}
+    )
+    with socket.socket() as unconnected:
+        server.connection_made(wire := Wire(socket=unconnected))
+    return server, wire
+
+
+async def test_a_request_with_thousands_of_headers_is_turned_down():
+    server, wire = serving(lambda *_: asyncio.sleep(0))
+    server.data_received(b"GET / HTTP/1.1\r\nHost: x\r\n" + b"a:\r\n" * 5000)
+    await turn_the_loop()
+    assert wire.written.startswith(b"HTTP/1.1 400")
+    server.connection_lost(None)
+
+
+async def test_a_body_of_tiny_chunks_arrives_whole_over_many_rounds_of_the_loop():
+    pieces, count = [], 100_000
+
+    async def application(_scope, receive, _send):
+        while True:
+            pieces.append(len((await receive()).get("body", b"")))
+            if wire.has_ended:
+                return
+
+    server, wire = serving(application)
+    server.data_received(
+        b"PUT / HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n" + b"1\r\na\r\n" * count
+    )
+    await until(lambda: sum(pieces) == count)
+    assert max(pieces) < count / 2
+    server.connection_lost(None)
+
+
 async def test_pipelined_requests_wait_as_bytes_and_are_all_answered_in_order():
     longest_queue, paths, count = 0, [], 3000
 
@@ -114,12 +150,7 @@ async def test_pipelined_requests_wait_as_bytes_and_are_all_answered_in_order():
         await send({"type": "http.response.start", "status": 204})
         await send({"type": "http.response.body"})
 
-    config = uvicorn.Config(application, interface="asgi3", log_config=None, access_log=False)
-    server = BoundedConnection(
-        new_grpc_connection=None, config=config, server_state=ServerState(), app_state={}
-    )
-    with socket.socket() as unconnected:
-        server.connection_made(wire := Wire(socket=unconnected))
+    server, wire = serving(application)
     server.data_received(b"".join(b"GET /%d HTTP/1.1\r\nHost: x\r\n\r\n" % n for n in range(count)))
     await until(lambda: wire.has_ended or wire.written.count(b"HTTP/1.1 204") == count)
     assert paths == [f"/{n}" for n in range(count)]

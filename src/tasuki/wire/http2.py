@@ -3,8 +3,8 @@
 Nine bytes make a frame, which costs the parser tens of microseconds, and one byte can repeat a header of
 kilobytes. So bytes are no measure of the work. Instead:
 
-- All connections of a process take turns, a frame each, for `_TURN_S` of each round of the event loop. One
-  with frames waiting is not read from, so TCP slows its peer down.
+- All connections of a process take `turns`, a frame each. One with frames waiting is not read from, so TCP
+  slows its peer down.
 - A call's headers are small, both as they are sent and once they are expanded.
 - A peer that has proved nothing gets a few frames read. The rest wait until it has, or until its time is up.
 - A peer that does not read its answers is not listened to, since every ping would add one.
@@ -12,19 +12,17 @@ kilobytes. So bytes are no measure of the work. Instead:
 
 import asyncio
 import logging
-import time
-import weakref
-from collections import deque
 from collections.abc import Callable
 
 from grpclib.protocol import H2Protocol
+
+from tasuki.wire.turns import wait_for_turn
 
 LARGEST_HEADERS_BYTES = 8 << 10
 """What gRPC's own servers take."""
 MOST_UNPROVEN_FRAMES = 256
 MOST_UNPROVEN_BYTES = 64 << 10
 
-_TURN_S = 0.002
 _PREFACE_BYTES = 24
 _FRAME_HEAD_BYTES = 9
 _LARGEST_FRAME_BYTES = 16 << 10  # HTTP/2's default, which the servers never raise
@@ -60,7 +58,7 @@ class FrameGate:
         self._is_writing_paused = is_paused
         self._carry_on()
 
-    def take_turn(self) -> None:
+    def _take_turn(self) -> None:
         self._is_in_line = False
         if (size_bytes := self._next_size()) and self._may_parse():
             frame = bytes(self._unparsed[:size_bytes])
@@ -104,31 +102,8 @@ class FrameGate:
             return
         if self._next_size() and self._may_parse() and not self._is_in_line:
             self._is_in_line = True
-            _join_line(self)
+            wait_for_turn(self._take_turn)
         has_enough = len(self._unparsed) > 2 * _LARGEST_FRAME_BYTES
         if has_enough != self._is_reading_paused:
             self._is_reading_paused = has_enough
             self._transport.pause_reading() if has_enough else self._transport.resume_reading()
-
-
-_lines: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, deque[FrameGate]] = weakref.WeakKeyDictionary()
-"""The gates that wait for a turn. An event loop has a line just while `_serve` is due or running."""
-
-
-def _join_line(gate: FrameGate) -> None:
-    loop = asyncio.get_running_loop()
-    if loop not in _lines:
-        _lines[loop] = deque()
-        loop.call_soon(_serve, loop)
-    _lines[loop].append(gate)
-
-
-def _serve(loop: asyncio.AbstractEventLoop) -> None:
-    line, end_s = _lines[loop], time.monotonic() + _TURN_S
-    line.popleft().take_turn()
-    while line and time.monotonic() < end_s:
-        line.popleft().take_turn()
-    if line:
-        loop.call_soon(_serve, loop)
-    else:
-        del _lines[loop]

@@ -15,14 +15,16 @@ from tasuki.control.http.access import HAS_ARRIVED, LARGEST_DEPLOYMENT_BYTES
 from tasuki.control.http.problems import problem
 from tasuki.wire.listener import ConnectionLimit
 from tasuki.wire.peers import Origin, origin_of
+from tasuki.wire.turns import wait_for_turn
 
 LARGEST_HEAD_BYTES = 64 << 10
+MOST_HEADERS = 128
 HEAD_TIMEOUT_S = 15.0
 MOST_CONNECTIONS = 2048
 
 _HTTP2_BEGINS = b"PRI"
 _PIECE_BYTES = 1 << 10
-"""Outside a body of known length, so much is parsed at a time. That is some 50 requests at most."""
+_END_OF_HEAD = b"\r\n\r\n"
 
 NewGrpcConnection = Callable[[Callable[[], None], Callable[[], None]], asyncio.Protocol]
 """Is given what to call once the peer has shown a token, and what to call when the connection ends."""
@@ -31,16 +33,28 @@ NewGrpcConnection = Callable[[Callable[[], None], Callable[[], None]], asyncio.P
 _connections = ConnectionLimit(MOST_CONNECTIONS)
 
 
-class _ReadingOnlyWhenParsed(FlowControl):
-    """Uvicorn reads on after every answer, however much is still waiting."""
+class _Reading(FlowControl):
+    """Reads only while neither a request nor the parser is behind. Uvicorn reads on after every answer."""
 
-    def __init__(self, transport: asyncio.Transport, unparsed: bytearray) -> None:
-        super().__init__(transport)
-        self._unparsed = unparsed
+    _is_parser_behind = _is_stopped = False
+
+    def pause_reading(self) -> None:
+        self.read_paused = True
+        self._follow()
 
     def resume_reading(self) -> None:
-        if not self._unparsed:
-            super().resume_reading()
+        self.read_paused = False
+        self._follow()
+
+    def note_unparsed(self, size_bytes: int) -> None:
+        self._is_parser_behind = size_bytes > _PIECE_BYTES
+        self._follow()
+
+    def _follow(self) -> None:
+        stops = self.read_paused or self._is_parser_behind
+        if stops != self._is_stopped and not self._transport.is_closing():
+            self._is_stopped = stops
+            self._transport.pause_reading() if stops else self._transport.resume_reading()
 
 
 class BoundedConnection(HttpToolsProtocol):
@@ -49,9 +63,11 @@ class BoundedConnection(HttpToolsProtocol):
     A body that was answered unread is still skipped up to a bound, so that its sender hears the answer.
     """
 
+    flow: _Reading
     _deadline: asyncio.TimerHandle | None = None
     _allowance_bytes = LARGEST_HEAD_BYTES
     _body_bytes_due = 0
+    _is_in_line = False
     _origin: Origin = ""
     _first_bytes: bytes | None = b""
 
@@ -62,7 +78,7 @@ class BoundedConnection(HttpToolsProtocol):
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
-        self.flow = _ReadingOnlyWhenParsed(transport, self._unparsed)
+        self.flow = _Reading(transport)
         with contextlib.suppress(OSError):
             self._origin = origin_of(transport.get_extra_info("socket"))
         _connections.add(self._origin, self._drop)
@@ -83,19 +99,36 @@ class BoundedConnection(HttpToolsProtocol):
                 self._hand_over_to_grpc(data)
                 return
         self._unparsed += data
-        self._parse_next_request()
+        self._carry_on()
 
-    def _parse_next_request(self) -> None:
-        """Parse on until a request has to wait for the one before. Uvicorn would queue any number."""
-        while self._unparsed and not self.pipeline and not self.transport.is_closing():
-            piece = self._unparsed[: max(_PIECE_BYTES, self._body_bytes_due)]
-            del self._unparsed[: len(piece)]
-            self._allowance_bytes -= len(piece)
-            super().data_received(bytes(piece))
-            if self._allowance_bytes < 0:
-                self.transport.abort()
-        if self._unparsed:
-            self.flow.pause_reading()
+    def _carry_on(self) -> None:
+        """Get in line to parse, unless a request waits for the one before. Uvicorn would queue any number."""
+        self.flow.note_unparsed(len(self._unparsed))
+        if self._unparsed and not (self.pipeline or self._is_in_line or self.transport.is_closing()):
+            self._is_in_line = True
+            wait_for_turn(self._parse_a_piece)
+
+    def _parse_a_piece(self) -> None:
+        """Parse what has come of a body of known length, or else a little, and one request's head at most."""
+        self._is_in_line = False
+        if self.transport.is_closing():
+            return
+        size_bytes = self._body_bytes_due
+        if size_bytes <= 0:
+            head_ends = self._unparsed.find(_END_OF_HEAD, 0, _PIECE_BYTES)
+            size_bytes = _PIECE_BYTES if head_ends < 0 else head_ends + len(_END_OF_HEAD)
+        piece = bytes(self._unparsed[:size_bytes])
+        del self._unparsed[: len(piece)]
+        self._allowance_bytes -= len(piece)
+        super().data_received(piece)
+        if self._allowance_bytes < 0:
+            self.transport.abort()
+        self._carry_on()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if len(self.headers) >= MOST_HEADERS:  # Four bytes make one, which takes a hundred here.
+            raise ValueError("The request has too many headers.")
+        super().on_header(name, value)
 
     def on_body(self, body: bytes) -> None:
         self._body_bytes_due -= len(body)
@@ -118,9 +151,7 @@ class BoundedConnection(HttpToolsProtocol):
         if not self.pipeline:
             self._expect_a_request()
         super().on_response_complete()
-        self._parse_next_request()
-        if not (self._unparsed or self.pipeline or self.transport.is_closing()):
-            self.flow.resume_reading()
+        self._carry_on()
 
     def send_400_response(self, msg: str) -> None:
         """A 400 says that nothing has changed, so a whole request that came before keeps its own answer."""
