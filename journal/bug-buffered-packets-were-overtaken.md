@@ -7,8 +7,9 @@ another route than their flows took.
 
 **Fix.** A group's new packets queue behind its buffered ones. At an endpoint, all that is buffered for a port enters the new
 `Ingress` oldest first, and that one buffers its own meanwhile. With [refusals](bug-packets-waited-on-a-switch-with-no-way-on.md),
-most packets now wait there. Those that wait on a switch can still be overtaken by the next generation's.
+most packets now wait there. For those that wait on a switch, the ports wait until it has flooded `Resumed`, or for 2 s. That is
+no proof: the resumed packets have left that switch, and could still be passed on a slower route.
 
-**Test.** `tests/forwarding/test_order.py`. The open part is in `tests/rollout/test_open_failures.py`.
+**Test.** `tests/forwarding/test_order.py`.
 
-**Cost.** A port's new packets wait for as long as its backlog takes.
+**Cost.** A port's new packets wait for as long as its backlog takes, and for one flood after a repair that resumes packets.

@@ -1,11 +1,14 @@
 """Buffered packets go on a turn at a time, and no later packet of their flow gets in between."""
 
+from dataclasses import replace
+
 import pytest
 
+from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
-from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
+from tests.support.graphs import TENANT_MTU_BYTES, VNI, Graph, stateless
 from tests.support.network import Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
@@ -63,3 +66,38 @@ def test_a_new_ingress_takes_the_buffered_packets_of_its_port_first(turns):
         scene.tick_all()
     assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
     assert scene.counts("tenant") == {"entered": scene.sent, "delivered": scene.sent}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_port_waits_for_the_packets_that_a_switch_resumes(seed):
+    """a has lost its ways on. Its packets go round by c, where the endpoint's later ones go too."""
+    scene, graph = Scene(stateless(1), seed), Graph(2)
+    scene.kill("d")
+    scene.cut("a", "b")
+    for _ in range(2):
+        for _ in range(4):
+            scene.send("west", VNI, frame(0, scene.sent))
+            scene.sent += 1
+        scene.run()
+    out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Run(0, 1), {2: (out,)}),)})
+    graph.add("a", Resume(1, 0, 2), {0: (graph.add("c", Forward(), {0: (out,)}),)})
+    routes = {name: replace(share, resumers=frozenset("a")) for name, share in graph.routes().items()}
+    scene.prepare(routes)
+    scene.flip(routes)
+    scene.run(scene.rng)
+    for _ in range(4):
+        scene.tick_all()
+    assert [packet.number for _, packet in scene.delivered] == list(range(8))
+
+
+def test_a_port_does_not_wait_for_ever_for_a_switch_that_was_to_resume_packets():
+    scene = Scene(stateless(1))
+    routes = {name: replace(share, resumers=frozenset("a")) for name, share in stateless(2).items()}
+    scene.prepare(routes)
+    scene.flip(routes)
+    scene.run()
+    scene.traffic(3)
+    while any(node.needs_tick for node in scene.nodes.values()):
+        scene.tick_all()
+    assert len(scene.delivered) == 3

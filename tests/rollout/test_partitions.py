@@ -7,12 +7,15 @@ import pytest
 from tasuki.control.views import deployments as views
 from tasuki.forwarding import Ingress
 from tasuki.rollout import Generation, Stage, intent, maintenance_progress
+from tasuki.rollout.losses import neighbours_in
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_fabric_changes import Refit
 from tests.rollout.test_returning import (
     cluster_with_silent_uplinks,
     elect_and_check_accounts,
     wake_with_no_leader,
 )
+from tests.simulator.world import World
 
 RACKS = sorted(small_clos(pods=3).endpoints)
 
@@ -165,3 +168,20 @@ def test_packets_wait_for_a_silent_copy_that_an_edit_is_to_evict():
     cluster.wiring.start(dead)
     elect_and_check_accounts(cluster)
     assert all(packet.delivered for packet in sent)
+
+
+def test_a_link_that_is_cut_off_with_its_traffic_is_not_drained():
+    cluster = Refit(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    old = cluster.leader.state.current("a")
+    leaf = first_switch(old, RACKS[2])
+    above = min(neighbours_in(old)[leaf] & cluster.fabric.switches.keys())
+    cut_off(cluster, {*whole_rack(cluster, RACKS[2]), above})
+    cluster.until(lambda: cluster.leader.state.generations[old.number].stage is Stage.CLOSED)
+    World.change(
+        cluster, intent.request_maintenance, "m", (), "operator", allow_drops=False, links=[(leaf, above)]
+    )
+    cluster.wait(15)
+    assert (progress(cluster).state, progress(cluster).drained_links) == ("blocked", ())
+    heal(cluster)
+    cluster.until(lambda: progress(cluster).state == "ready")

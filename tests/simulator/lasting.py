@@ -72,7 +72,8 @@ class LastingWorld(ReturningWorld):
 
     def _check_an_edit(self) -> None:
         """New entries need no switch, so only a rack that may be running unheard can hold them back."""
-        for deployment in [each for each in self.leader.state.deployments.values() if each.target]:
+        for name in [each.id for each in self.leader.state.deployments.values() if each.target]:
+            deployment = self.leader.state.deployments[name]
             build = self.leader.state.target(deployment).build
             if not all(
                 self._is_working(port.endpoint) or self._uplinks(port.endpoint)

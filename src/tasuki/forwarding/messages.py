@@ -61,6 +61,13 @@ class Refuse(_Message, frozen=True):
     stands: bool = True
 
 
+class Resumed(_Message, frozen=True):
+    """A switch has sent on all the buffered packets that this generation took over there. It is flooded."""
+
+    generation: int
+    switch: str
+
+
 class Commit(_Message, frozen=True):
     """`invited` are the endpoints that the newest of these generations was committed without."""
 
@@ -130,6 +137,18 @@ class Goodbye(_Message, frozen=True):
 
 
 GenerationMessage = (
-    Bind | Unbind | Recall | Invite | Rebind | Claim | Refuse | Close | Confirm | Writes | Repeat | Repeated
+    Bind
+    | Unbind
+    | Recall
+    | Invite
+    | Rebind
+    | Claim
+    | Refuse
+    | Resumed
+    | Close
+    | Confirm
+    | Writes
+    | Repeat
+    | Repeated
 )
 Message = GenerationMessage | Commit | Ping | Pong

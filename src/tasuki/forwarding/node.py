@@ -86,6 +86,8 @@ class NodeRoutes:
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()
     allowances: Mapping[int, tuple[float, float, float]] = field(default_factory=dict)
+    resumers: frozenset[str] = frozenset()
+    """The switches that send buffered packets on. Ports wait for those, so as not to overtake them."""
     invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()

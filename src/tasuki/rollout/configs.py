@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Fabric
-from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
+from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Resume, Run, SenderRule
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive
@@ -170,6 +170,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
         copiers=generation.routing.copiers,
+        resumers=_resumers(fabric, generation) if ports else frozenset(),
         allowances={
             index: _allowance(chain, generation.routing.routes, index, node)
             for index in bindings
@@ -205,6 +206,16 @@ def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[st
         if any(loads):
             reserved[peer] = loads
     return reserved
+
+
+def _resumers(fabric: Fabric, generation: Generation) -> frozenset[str]:
+    """Return the switches where a generation has a route for packets that an earlier one has buffered."""
+    resumers = set()
+    for switch in generation.routing.entries.keys() & fabric.switches.keys():
+        for entry in generation.routing.entries[switch]:
+            if isinstance(entry.action, Resume) and entry.groups.get(0):
+                resumers.add(switch)
+    return frozenset(resumers)
 
 
 def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float, float]:

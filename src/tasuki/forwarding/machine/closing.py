@@ -8,10 +8,12 @@ from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Close, Confirm, Refuse, Writes
+from tasuki.forwarding.messages import Close, Confirm, Refuse, Resumed, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
 ORDER_WAIT_TICKS = 3
+# How many its ports wait for the packets that its switches resume, which may be a full buffer.
+RESUME_WAIT_TICKS = 40
 
 
 class Closing:
@@ -27,6 +29,7 @@ class Closing:
         self.behind_packets: dict[Vertex, None] = {}
         self.releasing: dict[Vertex, None] = {}
         self.order_wait_ticks: dict[Vertex, int] = {}
+        self.resume_wait_ticks: dict[Vertex, int] = {}
         self.with_broken_hand_overs: set[Generation] = set()
         self._traffic = traffic
         self._registers = registers
@@ -46,6 +49,9 @@ class Closing:
             elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
                 vertex.vni = end.vertex.vni
+            elif vertex.vni is not None and generation.routes.resumers:
+                self.resume_wait_ticks[vertex] = RESUME_WAIT_TICKS
+                self._traffic.back_up(vertex)
             if isinstance(action, Run):
                 vertex.holding = bool(vertex.registers)  # Until it is examined, and found to have its cells.
             elif isinstance(action, Deliver):
@@ -70,6 +76,16 @@ class Closing:
     def tick(self) -> None:
         self.order_wait_ticks = {vertex: left - 1 for vertex, left in self.order_wait_ticks.items() if left}
         self.examine(self.order_wait_ticks)
+        self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
+        self.examine(self.resume_wait_ticks)
+
+    def note_resumed(self, generation: Generation, switch: str) -> None:
+        """Passes on that a switch has sent its buffered packets on. The ports may be waiting for that."""
+        if switch not in generation.resumed:
+            generation.resumed.add(switch)
+            for neighbour in generation.listeners():
+                self._traffic.send(neighbour, Resumed(generation.number, switch))
+            self.examine(self.resume_wait_ticks)
 
     def next_turn(self) -> None:
         self._traffic.sort_output()
@@ -125,6 +141,7 @@ class Closing:
         self._traffic.deferring.pop(vertex, None)
         self.behind_packets.pop(vertex, None)
         self.order_wait_ticks.pop(vertex, None)
+        self.resume_wait_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)
         self._resuming.pop(vertex, None)
         self.examine(self._resuming)
@@ -179,6 +196,8 @@ class Closing:
         if not vertex.holding:
             self.order_wait_ticks.pop(vertex, None)
         self._refuse_while_stuck(vertex)
+        if self._awaits_resumers(vertex):
+            return
         is_entrance = isinstance(vertex.entry.action, Ingress)
         if is_entrance and vertex not in self.releasing and self._traffic.take_backlog(vertex):
             self.releasing[vertex] = None
@@ -192,6 +211,14 @@ class Closing:
             self.behind_packets[vertex] = None
         else:
             self._close(vertex)
+
+    def _awaits_resumers(self, vertex: Vertex) -> bool:
+        """Whether this is an `Ingress` that still waits for switches to send earlier packets on."""
+        generation = vertex.generation
+        is_awaiting = vertex.has_input and not generation.routes.resumers <= generation.resumed
+        if not is_awaiting or self.resume_wait_ticks.get(vertex, 0) <= 0:
+            self.resume_wait_ticks.pop(vertex, None)
+        return vertex in self.resume_wait_ticks
 
     def _refuse_while_stuck(self, vertex: Vertex) -> None:
         """Asks its sources to buffer their packets while it can pass none on.
@@ -272,6 +299,9 @@ class Closing:
         for hop in vertex.live_hops():
             self._traffic.send(hop.node, Close(generation.number, hop.entry, vertex.whole))
             generation.outbound[hop.node] -= 1
+        is_on_a_switch = self._traffic.node not in self._traffic.endpoints
+        if isinstance(action, Resume) and is_on_a_switch and not generation.is_resuming:
+            self.note_resumed(generation, self._traffic.node)
         generation.open_vertices -= 1
         self.changed |= not generation.open_vertices
 

@@ -41,6 +41,7 @@ from tasuki.forwarding.messages import (
     Refuse,
     Repeat,
     Repeated,
+    Resumed,
     Stamp,
     Unbind,
     Writes,
@@ -270,6 +271,8 @@ class NodeMachine:
             self._receive_about_unknown(neighbour, message)
         elif isinstance(message, Claim):
             self._rebinding.claim(generation, message.segment)
+        elif isinstance(message, Resumed):
+            self._closing.note_resumed(generation, message.switch)
         elif isinstance(message, Repeat):
             self._hand_overs.receive_repeat(neighbour, generation, message)
         elif isinstance(message, Repeated):
@@ -414,7 +417,11 @@ class NodeMachine:
 
     @property
     def needs_tick(self) -> bool:
-        return bool(self._closing.order_wait_ticks or (self._traffic.unstamped and self._registers))
+        return bool(
+            self._closing.order_wait_ticks
+            or self._closing.resume_wait_ticks
+            or (self._traffic.unstamped and self._registers)
+        )
 
     @property
     def counts_moved(self) -> bool:

@@ -176,6 +176,7 @@ class Generation:
     `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
     from an earlier holder did not arrive whole. `refused` has the hops that want no packets for now.
+    `resumed` has the switches that are known to have sent their buffered packets on.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -191,6 +192,7 @@ class Generation:
         self.claimed: set[int] = set()
         self.unjoined: set[str] = set()
         self.refused: set[Hop] = set()
+        self.resumed: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
@@ -236,6 +238,12 @@ class Generation:
         if self.superseded:
             return []
         return [v for v in self.broken_hand_overs if any(r.id not in self.confirmed for r in v.registers)]
+
+    @property
+    def is_resuming(self) -> bool:
+        """Whether any `Resume` here has a route, and may yet send packets along it."""
+        resumes = (vertex for vertex in self.vertices if isinstance(vertex.entry.action, Resume))
+        return any(vertex.entry.groups.get(0) and not vertex.closed for vertex in resumes)
 
     def _is_moving(self, index: int, group: int) -> bool:
         """Whether buffered packets have a hop, and only wait their turn. Those need no leader."""

@@ -29,7 +29,7 @@ from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Claim, Close, Commit, Invite, Rebind, Recall, Refuse, Unbind
+from tasuki.forwarding.messages import Claim, Close, Commit, Invite, Rebind, Recall, Refuse, Resumed, Unbind
 
 
 class Rebinding:
@@ -121,6 +121,8 @@ class Rebinding:
             self._traffic.send(neighbour, commit)
         for segment in sorted(generation.claimed):
             self._traffic.send(neighbour, Claim(generation.number, segment))
+        for switch in sorted(generation.resumed):
+            self._traffic.send(neighbour, Resumed(generation.number, switch))
         self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour]))
         generation.recovering[neighbour] = Recovery.PROMISED
 

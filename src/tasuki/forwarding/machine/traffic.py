@@ -126,6 +126,10 @@ class Traffic:
         self.deferring: dict[Vertex, None] = {}
         self._samplers: dict[str, Sampler] = {}
 
+    @property
+    def node(self) -> str:
+        return self._node
+
     def add_link(self, neighbour: str, most_bytes: int, mbps: float | None) -> None:
         """`most_bytes` is the largest packet that the link takes, less the tag."""
         link = self.links.setdefault(neighbour, RELEASED + 1 + len(self.links))
@@ -286,6 +290,11 @@ class Traffic:
         old, new = place.vertex.generation, entrance.generation
         is_heir = old.routes.deployment == new.routes.deployment and entrance is not place.vertex
         return entrance if is_heir and old.number <= new.number else None
+
+    def back_up(self, entrance: Vertex) -> None:
+        """Has an `Ingress` buffer its packets until its backlog has been taken."""
+        self._behind_a_backlog.add(entrance)
+        self.open(entrance)
 
     def take_backlog(self, entrance: Vertex) -> bool:
         """Lets one turn's worth of a port's buffered packets enter again, oldest first. Says if any are left.
