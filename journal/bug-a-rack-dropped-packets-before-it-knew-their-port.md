@@ -9,8 +9,7 @@ with no leader 300 of 300. None was in the tenant's drops.
 their VNI, and otherwise for 2 s. They enter when the port opens. Those that expire, or whose senders were not checked by the
 present rule, count as the tenant's `no_path` if it is known whose they are.
 
-**Test.** `tests/rollout/test_late_ports.py`. What exceeds 16 MB is still counted for the operator only:
-`tests/rollout/test_open_failures.py`.
+**Test.** `tests/rollout/test_late_ports.py`.
 
 **Cost.** Up to 16 MB on an endpoint. `unknown_vni` is counted 2 s later, and a packet sent up to 2 s before its port opens is now
 delivered.

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.forwarding.machine.strays import MOST_STRAY_BYTES
 from tasuki.forwarding.packets import record
 from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
@@ -100,3 +101,20 @@ def test_a_rack_whose_switches_wake_after_a_flip_keeps_its_packets_untouched():
     sent = wake_with_no_leader(cluster, list(rack), sending_s=3)
     elect_and_check_accounts(cluster)
     assert all(packet.delivered for packet in sent)
+
+
+def test_all_that_a_restarted_rack_has_no_room_for_is_counted_for_its_tenant():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    port = cluster.build("a", "x").chain.service.ports[0]
+    before = packet_counts(cluster.leader.state)["a"]["no_path"]
+    assert MOST_STRAY_BYTES < 20_000 * 1400
+    cluster.wiring.kill(port.endpoint)
+    cluster.wiring.start(port.endpoint)
+    machine, packets = cluster.wiring.processes[port.endpoint].machine, 20_000
+    for _ in range(packets // 100):
+        machine.enter(record(0, datagram(port.vni, bytes(1400))) * 100)
+        machine.advance()
+    machine.bar_strays(lambda vni: True)
+    idle(cluster, 5)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] - before == packets

@@ -2,14 +2,10 @@
 
 import pytest
 
-from tasuki.forwarding.machine.strays import MOST_STRAY_BYTES
-from tasuki.forwarding.packets import record
-from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_freshness import settled
 from tests.rollout.test_partitions import RACKS, idle
-from tests.support.network import datagram
 
 
 @pytest.mark.xfail(reason="A last segment that still reaches one port buffers the packets for the others.")
@@ -29,21 +25,6 @@ def test_no_packet_with_a_path_is_lost_on_a_last_segment_that_reaches_only_its_o
     cluster.has_election = True
     idle(cluster, 15)
     assert all(packet.delivered for packet in cluster.promises.packets[first:])
-
-
-@pytest.mark.xfail(reason="Strays that find no room are not counted by VNI.", strict=True)
-def test_all_that_a_restarted_rack_has_no_room_for_is_counted_for_its_tenant():
-    cluster = Scenario()
-    cluster.deploy("a", "x")
-    port = cluster.build("a", "x").chain.service.ports[0]
-    before = packet_counts(cluster.leader.state)["a"]["no_path"]
-    cluster.wiring.kill(port.endpoint)
-    cluster.wiring.start(port.endpoint)
-    machine, packets = cluster.wiring.processes[port.endpoint].machine, MOST_STRAY_BYTES // 1000
-    machine.enter(record(0, datagram(port.vni, bytes(1400))) * packets)
-    machine.bar_strays(lambda vni: True)
-    idle(cluster, 5)
-    assert packet_counts(cluster.leader.state)["a"]["no_path"] - before == packets
 
 
 @pytest.mark.xfail(reason="Old counts are better than no status, and the answer has no age.", strict=True)

@@ -192,7 +192,7 @@ class NodeMachine:
         if self._name in self._traffic.endpoints:
             self._traffic.sort_output()
             self._traffic.strays.announce(ports)
-            self._traffic.loop.keep_strays(self._traffic.strays.room_bytes)
+            self._traffic.loop.keep_strays(self._traffic.strays.wanted_bytes)
 
     def bar_strays(self, has_other_senders: Callable[[int], bool]) -> None:
         """Keeps out the strays of each VNI whose senders were not checked as they are from now on."""

@@ -39,6 +39,8 @@ class Strays:
         self.lots: dict[int, deque[Lot]] = {}
         # By VNI, those given up since the last config. An invitation may yet tell whose they were.
         self.unclaimed: Counter[int] = Counter()
+        # By VNI, those that found no room and are yet to be counted. None stands for too many VNIs.
+        self._overflow: Counter[int | None] = Counter()
         self._retries = 0
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
@@ -47,11 +49,24 @@ class Strays:
 
     @property
     def are_ageing(self) -> bool:
-        return bool(self.lots) and self.ports is not None
+        return bool(self.lots or self._overflow) and self.ports is not None
+
+    @property
+    def wanted_bytes(self) -> int:
+        """How much the loop is to put out. While a port is awaited, that is also what is only counted."""
+        is_awaiting = self.ports is None or any(
+            vni in self.lots or vni in self._overflow for vni in self.ports
+        )
+        return MOST_STRAY_BYTES if is_awaiting else self.room_bytes
 
     def put(self, records: bytes) -> None:
         for mark, datagram in split_records(records):
-            lots = self.lots.setdefault(int.from_bytes(datagram[4:7], "big"), deque())
+            vni = int.from_bytes(datagram[4:7], "big")
+            if self.room_bytes <= 0:
+                is_remembered = vni in self._overflow or len(self._overflow) < _MOST_REMEMBERED_VNIS
+                self._overflow[vni if is_remembered else None] += 1
+                continue
+            lots = self.lots.setdefault(vni, deque())
             if not lots or lots[-1].since != self._retries or lots[-1].is_barred:
                 lots.append(Lot(self._retries, bytearray()))
             lot, size_bytes = lots[-1], len(datagram) + STRAY_OVERHEAD_BYTES
@@ -75,6 +90,9 @@ class Strays:
         if self.ports is None:
             return
         self._retries += 1
+        overflow, self._overflow = self._overflow, Counter()
+        for named, packets in overflow.items():
+            yield None if named is None else self.ports.get(named), packets
         for vni, lots in list(self.lots.items()):
             deployment = self.ports.get(vni)
             oldest_kept = self._retries - (ANNOUNCED_RETRIES if deployment else UNANNOUNCED_RETRIES)

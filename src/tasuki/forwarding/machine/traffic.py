@@ -359,7 +359,7 @@ class Traffic:
                         self.count_strays(entrance.generation.routes.deployment, lot.packets)
                     else:
                         self.loop.enter(lot.records)
-        self.loop.keep_strays(self.strays.room_bytes)
+        self.loop.keep_strays(self.strays.wanted_bytes)
         self.uncounted = True
         self.sort_output()
 
@@ -367,7 +367,7 @@ class Traffic:
         self.sort_output()
         for deployment, packets in self.strays.age():
             self.count_strays(deployment, packets)
-        self.loop.keep_strays(self.strays.room_bytes)
+        self.loop.keep_strays(self.strays.wanted_bytes)
 
     def count_strays(self, deployment: str | None, packets: int) -> None:
         """Counts datagrams that were given up before their port opened, for its tenant if that is known."""
@@ -451,6 +451,7 @@ class Traffic:
                 continue
             if outlet == STRAYS_OUTLET:
                 self.strays.put(records)
+                self.loop.keep_strays(self.strays.wanted_bytes)
                 continue
             if outlet in (MAY_GROW_OUTLET, GROWN_OUTLET):
                 self._note_large_frames(Batch(records, origins))
