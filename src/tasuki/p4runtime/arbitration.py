@@ -15,10 +15,12 @@ from google.protobuf.message import DecodeError
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki.digests import digest
 from tasuki.p4runtime.values import invalid
 
 DEFAULT_ROLE = ""
 MOST_ROLES = 64
+_LONGEST_NAME = 63
 
 _Request = p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
 
@@ -162,7 +164,9 @@ def election_id_of(message: p4r.MasterArbitrationUpdate | _Request) -> int | Non
 
 
 def _role_name(name: str, number: int) -> str:
-    """Before version 1.4 a role had a number, and no name."""
+    """Before version 1.4 a role had a number, and no name. A long one goes by its digest, as it is stored."""
+    if len(name) > _LONGEST_NAME:
+        return digest(name.encode())
     return name or (str(number) if number else DEFAULT_ROLE)
 
 

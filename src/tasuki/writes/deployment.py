@@ -310,8 +310,8 @@ class DeploymentWrites:
     @property
     def has_sessions(self) -> bool:
         """Whether the latest version has a clone session."""
-        contents = self._opened[self.latest.build.lineage].contents
-        return any(contents.spaces[space] for space in self.schema.session_spaces)
+        opened = self._opened[self.latest.build.lineage]
+        return any(opened.contents.spaces[space] for space in opened.catalog.schema.session_spaces)
 
     def carry_over(self, schema: Schema) -> Generator[None, None, Kept]:
         """Work out what a version with no `misfits` starts from. Nothing changes."""
@@ -330,10 +330,10 @@ class DeploymentWrites:
             self._opened[lineage].contents,
             self._log_of(lineage),
         )
-        past = set(self.logs[lineage].last_changed)
-        for version in self._versions:
-            if version.lineage == lineage:
-                past.update(version.schema.tables)
+        past = set(self.logs[lineage].last_changed).union(old.schema.tables)
+        for release in self.releases:
+            if release.build.lineage == lineage and release.build.catalog in self.catalogs:
+                past.update(self.catalogs[release.build.catalog].schema.tables)
         carried = yield from carry_over(old, contents, schema)
         if carried.needs_a_branch(past):
             lineage = self._branch(lineage, schema, _still_true(records, carried))

@@ -69,9 +69,11 @@ class _Batch:
         return not any(plan.after or plan.counter or plan.register for plan in self.plans.values())
 
     def progress(self, *, is_done: bool) -> bytes:
-        errors = {
-            position: (each.status.value, each.message or "") for position, each in self._errors.items()
-        }
+        """Only the first few errors keep their messages, since no answer has those of the others."""
+        errors = {}
+        for count, (position, error) in enumerate(sorted(self._errors.items())):
+            message = calls.shortened(error.message) if count < calls.MOST_EXPLAINED_ERRORS else ""
+            errors[position] = error.status.value, message
         return msgspec.msgpack.encode(_Progress(errors, is_done))
 
     def follow(self, written: Written) -> bool:

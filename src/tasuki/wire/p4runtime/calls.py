@@ -65,7 +65,7 @@ WINDOWS = Configuration(http2_stream_window_size=256 << 10, http2_connection_win
 
 _FRAME_BYTES = 5
 _LONGEST_MESSAGE_IN_STATUS = 300
-_MOST_EXPLAINED_ERRORS = 10
+MOST_EXPLAINED_ERRORS = 10
 
 Call = Stream[bytes, bytes]
 Parsed = TypeVar("Parsed", bound=Message)
@@ -196,7 +196,7 @@ def batch_error(outcomes: Iterable[GRPCError | None]) -> GRPCError:
     for outcome in outcomes:
         if outcome:
             failures.append(outcome)
-        why = shortened(outcome.message) if outcome and len(failures) <= _MOST_EXPLAINED_ERRORS else ""
+        why = shortened(outcome.message) if outcome and len(failures) <= MOST_EXPLAINED_ERRORS else ""
         details.append(_detail(outcome.status if outcome else Status.OK, why))
     message = f"{len(failures)} of {len(details)} failed. The first: {shortened(failures[0].message)}"
     head = rpc_status.Status(code=Status.UNKNOWN.value, message=message).SerializeToString()
