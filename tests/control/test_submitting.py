@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 from dataclasses import dataclass, replace
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -12,7 +13,9 @@ from tasuki import p4
 from tasuki.control.builds import compile_version
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
+from tasuki.control.inspection import arrays
 from tasuki.control.leader import Leader
+from tasuki.control.p4runtime import notifying
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.emulator.engine import Segment
@@ -238,3 +241,24 @@ async def test_new_entries_get_new_segments_if_a_racing_write_takes_their_room(a
     app.go_on()
     assert (await editing).json()["discarded_writes"] == 1
     assert segments() != before
+
+
+async def test_a_streams_watchers_read_on_while_the_tenant_is_over_its_read_rate(app):
+    def list_millions(view) -> None:
+        view.listed = 10**7
+
+    await app.put(PLAIN.keys(route(1, 11)))
+    await app.leader.entries.read("app", list_millions)
+    assert (await app.http.get(f"{PATH}/entries")).status_code == 429
+    switch = SimpleNamespace(leader=app.leader, found=app.leader.state.named("app"))
+    assert await notifying._look(switch, lambda view: view.rows_that_time_out("routes")) == {}
+
+
+async def test_a_counter_write_that_a_new_leader_repeats_undoes_no_later_one(app):
+    await app.put(PLAIN.keys())
+    leader, deployment = app.leader, app.leader.state.named("app")
+    for packets, request in ((1, "first"), (2, "second"), (1, "first")):
+        counts = await arrays.read_counts(leader, deployment)
+        writes = [arrays.CounterWrite("seen", [0], (packets, 0))]
+        await arrays.write_counters(leader, deployment, counts, writes, request=request)
+    assert (await arrays.read_counts(leader, deployment)).arrays == {"seen": {0: (2, 0)}}

@@ -90,7 +90,10 @@ def _named_by(state: State) -> set[str]:
 def named_by_tenant(state: State, tenant: str) -> set[str]:
     """Return the blobs of a tenant's kept versions and releases. Its deleted deployments do not count."""
     own = {deployment.id: deployment for deployment in tenancy.deployments_of(state, tenant)}
-    documents = {version.document for version in state.versions.values() if version.deployment in own}
+    documents: set[str] = set()
+    for version in state.versions.values():
+        if version.deployment in own:
+            documents.update((version.document, *version.started_from))
     return documents.union(*(_named_by_builds(state.releases_of(each)) for each in own.values()))
 
 

@@ -166,11 +166,12 @@ class Entries:
         await self._wait(self._writer.deployment(deployment), live=0)
 
     async def read(
-        self, name: str, pick: Callable[[View], Found], *, of: Release | None = None
+        self, name: str, pick: Callable[[View], Found], *, of: Release | None = None, is_charged: bool = True
     ) -> Reading[Found]:
         """Look at the entries of the latest version, or `of` another that serves, with all answered writes.
 
-        The caller must have confirmed that this orchestrator leads.
+        The caller must have confirmed that this orchestrator leads. What the leader reads at a pace of its
+        own is not charged to the tenant's rate.
         """
         deployment = intent.find(self._state, name)
         async with self._opened(deployment) as writes:
@@ -180,9 +181,9 @@ class Entries:
                 raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
             view = writes.view(release)
             reading = Reading(release.version, writes.revision, pick(view))
-        await asyncio.sleep(
-            self._read_rates.wait_s(deployment.tenant or deployment.id, view.listed, time.monotonic())
-        )
+        if is_charged:
+            reader = deployment.tenant or deployment.id
+            await asyncio.sleep(self._read_rates.wait_s(reader, view.listed, time.monotonic()))
         if reading.revision > writes.feeding.revision:
             await self._wait(writes, live=0)
         return reading

@@ -389,7 +389,7 @@ class Leader:
             )
             compiled = await self.workers.run(compiling, tenant, is_long=job.improve)
             if is_submitted and isinstance(compiled, Compiled):
-                blobs = {**compiled.blobs, job.document: document.body}
+                blobs = {**compiled.blobs, **document.blobs, job.document: document.body}
                 require_room_for_version(self.term, self.state, tenant, blobs)
             if isinstance(compiled, Refusal) or document.revise is None:
                 return compiled

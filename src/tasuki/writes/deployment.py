@@ -53,6 +53,10 @@ class Repeatable:
     def of(cls, key: str | None, sent: bytes) -> "Repeatable | None":
         return cls(digest(key.encode()), digest(sent)) if key else None
 
+    @property
+    def name(self) -> str:
+        return digest(f"{self.key} {self.request}".encode())
+
 
 @dataclass(frozen=True, slots=True)
 class Write:

@@ -7,17 +7,19 @@ one owner, which is asked.
 
 import asyncio
 import contextlib
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
 from tasuki import api
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
-from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, add_cells, owner_of
+from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, add_cells, owner_of, repeats
 from tasuki.rollout.counters import CopyId, counting_copies, is_overruled, last_known, set_counters
 from tasuki.rollout.routes import holders_of
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
@@ -143,9 +145,25 @@ async def read_counts(
 
 
 async def write_counters(
-    leader: Leader, deployment: Deployment, counts: Counts, writes: Sequence[CounterWrite]
+    leader: Leader,
+    deployment: Deployment,
+    counts: Counts,
+    writes: Sequence[CounterWrite],
+    *,
+    request: str = "",
 ) -> None:
-    """Durably set some cells, as of when `counts` were read.
+    """Durably set some cells, as of when `counts` were read, unless a `request` of this name has set them."""
+
+    def decide(now: Situation) -> State:
+        return set_counters(now, deployment.id, changes, counts.live, counts.silent)
+
+    keyed = repeats.Keyed(deployment.tenant or deployment.name, f"{deployment.id} {request}", request)
+    if changes := cells_to_change(counts, writes):
+        await leader.change(partial(repeats.once, keyed if request else None, decide))
+
+
+def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
+    """Return the cells that do not have the counts which these writes give them.
 
     A cell that has ever counted may be ahead on the silent copies, and is set even if it seems right.
     """
@@ -166,8 +184,7 @@ async def write_counters(
         }
         if changed:
             changes[name] = changed
-    if changes:
-        await leader.change(lambda now: set_counters(now, deployment.id, changes, counts.live, counts.silent))
+    return changes
 
 
 def _cells_of(writes: Sequence[CounterWrite]) -> dict[str, tuple[int, ...] | None]:
@@ -294,19 +311,22 @@ async def _next_page(leader: Leader, deployment: Deployment, register: Register,
 
 
 async def write_register(
-    leader: Leader, deployment: Deployment, name: str, writes: Sequence[RegisterWrite]
+    leader: Leader, deployment: Deployment, name: str, writes: Sequence[RegisterWrite], *, request: str = ""
 ) -> None:
     """Write at the owner, as a packet would. Raises NotFoundError if no switch holds the register.
 
-    Packets wait while a switch writes, so long work is given to it in pieces.
+    Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
+    the owner passes over the pieces that it has just written for an earlier leader.
     """
     register = _registers_of(leader.state, deployment).get(name)
     if register is None:
         raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
     piece: list[Fill] = []
+    pieces_done, request = 0, request or secrets.token_hex(16)
 
     async def order(owner: str, generation: int) -> None:
-        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece)))
+        once = f"{request} {pieces_done}"
+        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once))
 
     filled = 0
     for fill in _fills(register, writes):
@@ -314,7 +334,7 @@ async def write_register(
         filled += (fill.stop - fill.start) * cell_words(register.width_bits) + _COST_OF_A_FILL
         if filled >= _FILLED_IN_ONE_ORDER:
             await _ask_owner(leader, deployment, register, order)
-            piece, filled = [], 0
+            piece, filled, pieces_done = [], 0, pieces_done + 1
     if piece:
         await _ask_owner(leader, deployment, register, order)
 
@@ -328,13 +348,15 @@ def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill
             yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")
 
 
-async def clear_arrays(leader: Leader, deployment: Deployment) -> None:
+async def clear_arrays(leader: Leader, deployment: Deployment, *, request: str = "") -> None:
     """Set every counter and register to 0. Both would otherwise last through an edit."""
     counts = await wait_for_counts(leader, deployment)
     counts.require_whole()
-    await write_counters(leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays])
+    await write_counters(
+        leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays], request=request
+    )
     for name in _registers_of(leader.state, deployment):
-        await write_register(leader, deployment, name, [RegisterWrite(name, None)])
+        await write_register(leader, deployment, name, [RegisterWrite(name, None)], request=request)
 
 
 def _registers_of(state: State, deployment: Deployment) -> dict[str, Register]:

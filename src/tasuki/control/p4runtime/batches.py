@@ -64,9 +64,9 @@ class _Batch:
         self._errors[position] = error
 
     @property
-    def is_only_entries(self) -> bool:
-        """Whether nothing is left to do once its entries are written."""
-        return not any(plan.after or plan.counter or plan.register for plan in self.plans.values())
+    def has_checks_or_registers(self) -> bool:
+        """Whether some are left for after its entries are written."""
+        return any(plan.after or plan.register for plan in self.plans.values())
 
     def progress(self, *, is_done: bool) -> bytes:
         """Only the first few errors keep their messages, since no answer has those of the others."""
@@ -137,7 +137,9 @@ async def _write_once(
     if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
     counts = await _read_counts(switch, batch)
-    is_only_entries = batch.is_only_entries and not needs_an_edit
+    if counts and not arrays.cells_to_change(counts, counters):  # as with most new entries
+        counts = None
+    is_only_entries = not (needs_an_edit or counts or batch.has_checks_or_registers)
     if earlier:
         batch.follow(earlier)
     else:
@@ -146,10 +148,14 @@ async def _write_once(
     batch.stop_if_atomic()
 
     await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
+    name = repeatable.name if repeatable else ""
     if counts:
-        await arrays.write_counters(switch.leader, switch.deployment, counts, _counter_writes(batch))
-    await _write_registers(switch, batch)
-    if repeatable and batch.plans and not is_only_entries:
+        await arrays.write_counters(
+            switch.leader, switch.deployment, counts, _counter_writes(batch), request=name
+        )
+    await _write_registers(switch, batch, name)
+    has_a_whole_receipt = is_only_entries and any(plan.update for plan in batch.plans.values())
+    if repeatable and batch.plans and not has_a_whole_receipt:
         await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
     return batch
 
@@ -303,7 +309,7 @@ async def _write_entries(switch: Switch, batch: _Batch, how: Write) -> None:
     batch.follow(await switch.leader.entries.write(name, updates, how, tenant=tenant))
 
 
-async def _write_registers(switch: Switch, batch: _Batch) -> None:
+async def _write_registers(switch: Switch, batch: _Batch, request: str) -> None:
     by_register: dict[str, dict[int, arrays.RegisterWrite]] = {}
     for position, plan in batch.plans.items():
         if plan.register:
@@ -311,7 +317,9 @@ async def _write_registers(switch: Switch, batch: _Batch) -> None:
     for name, writes in by_register.items():
         commit_guard()(switch.leader.state)
         try:
-            await arrays.write_register(switch.leader, switch.deployment, name, list(writes.values()))
+            await arrays.write_register(
+                switch.leader, switch.deployment, name, list(writes.values()), request=request
+            )
         except NotFoundError as error:
             for position in writes:
                 batch.reject(position, GRPCError(Status.FAILED_PRECONDITION, str(error)))

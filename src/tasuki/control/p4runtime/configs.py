@@ -81,7 +81,9 @@ async def _set(
         await _until_live(switch, switch.deployment.version)
     if request.action == _Set.VERIFY_AND_COMMIT:
         switch.controllers.arbiter.require_primary(request)
-        await arrays.clear_arrays(switch.leader, switch.deployment)
+        await arrays.clear_arrays(
+            switch.leader, switch.deployment, request=repeatable.name if repeatable else ""
+        )
     await note(_DONE)
 
 

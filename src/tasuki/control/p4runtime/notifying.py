@@ -12,7 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from finsy.proto import p4r
 
@@ -34,6 +34,7 @@ _SCAN_PAUSE_S = 5e-6
 _LOOK_AGAIN_S = 0.1
 _PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 
+Found = TypeVar("Found")
 Offer = Callable[[Sequence[p4r.StreamMessageResponse]], None]
 
 
@@ -47,6 +48,11 @@ async def watch(switch: Switch, offer: Offer) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_DigestPump(switch, offer, tasks).run())
         tasks.create_task(_watch_idle_rows(switch, offer))
+
+
+async def _look(switch: Switch, pick: Callable[[View], Found]) -> Found:
+    """Read the entries whatever the tenant's read rate, which must neither delay nor end its stream."""
+    return (await switch.leader.entries.read(switch.found.name, pick, is_charged=False)).found
 
 
 def _hosts_of(switch: Switch, table_names: Container[str | None]) -> set[_Host]:
@@ -106,7 +112,7 @@ class _DigestPump:
         lists = self._lists.setdefault(digest.id, DigestLists(self._list_ids))
         if not (fetched or lists.is_gathering):
             return math.inf
-        config = (await self._switch.leader.entries.read(self._switch.found.name, digest.config_in)).found
+        config = await _look(self._switch, digest.config_in)
         if config is None:
             self._lists.pop(digest.id, None)
             return math.inf
@@ -169,17 +175,15 @@ async def _watch_idle_rows(switch: Switch, offer: Offer) -> None:
 
 async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -> None:
     """Read the counts of all of a table's rows that have time-outs. A host that does not answer ends this."""
-    present, row_count = (
-        await switch.leader.entries.read(switch.found.name, partial(_timed_rows, table))
-    ).found
+    present, row_count = await _look(switch, partial(_timed_rows, table))
     watch.keep_only(present)
     remaining = iter(present.items())
     while rows := [watch.row(key, value) for key, value in itertools.islice(remaining, _ROWS_IN_A_READ)]:
         asked_s = time.monotonic()
         packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
         if idle := note_counts(rows, packets, asked_s, time.monotonic()):
-            reading = await switch.leader.entries.read(switch.found.name, partial(_notification, table, idle))
-            offer([reading.found] if reading.found.idle_timeout_notification.table_entry else [])
+            response = await _look(switch, partial(_notification, table, idle))
+            offer([response] if response.idle_timeout_notification.table_entry else [])
         await asyncio.sleep(len(rows) / MOST_ROWS_READ_PER_S)
     await asyncio.sleep(row_count * _SCAN_PAUSE_S)
 

@@ -105,7 +105,11 @@ def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery
 
 def _fill(device: Device, order: externs.FillOrder) -> None:
     """To clear cells touches only those that hold something."""
+    if (order.register_id, order.name) in device.recent_fills:
+        return
     with device.node.owned_cells(order.register_id, order.generation) as cells:
+        if order.name:
+            device.recent_fills[order.register_id, order.name] = None
         for start, stop, written in order.fills:
             value = int(written, 16)
             is_clearing = not value and stop - start > 1

@@ -174,11 +174,12 @@ class Fill(NamedTuple):
 
 
 class FillOrder(_Query, frozen=True):
-    """Has a generation's owner of a register write to it."""
+    """Has a generation's owner of a register write to it, unless it has just had an order of this `name`."""
 
     register_id: str
     generation: int
     fills: tuple[Fill, ...]
+    name: str = ""
 
 
 class RestoreOrder(_Query, frozen=True):
