@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import select
 import socket
+import struct
 from collections import Counter
 from functools import partial
 
@@ -25,6 +26,7 @@ from tests.support.network import datagram
 from tests.support.waiting import PATIENCE_S, until
 
 ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
+EARLY_DATAGRAMS = 2500  # More than the datapath reads from one socket before it turns to the next.
 
 
 async def test_a_packet_too_big_is_counted_and_answered_to_its_sender(start_rig):
@@ -227,3 +229,25 @@ def test_linux_finds_the_path_mtu_and_tcp_runs_through_flips():
     assert seen["received"] == seen["sent"]
     assert f"mtu {TENANT_MTU_BYTES - 14}" in seen["route"]
     assert seen["counts"].keys() == {"entered", "delivered", "too_big"}
+
+
+async def test_datagrams_that_came_before_their_port_had_a_socket_enter_first(start_rig):
+    rig = await start_rig()
+    west = rig.nodes["west"]
+    west.await_ports(None)
+    routes = stateless(1, deliver_to=rig.deliver_to)
+    with rig.stopped("west"):
+        for _ in range(EARLY_DATAGRAMS):
+            rig.send(Packet(0, rig.sent).frame())
+        west.install(routes["west"])
+        rig.send(Packet(0, rig.sent).frame())
+    await rig.flip(routes)
+    await until(lambda: _dealt_with(rig) >= rig.sent)
+    await until(lambda: rig.received and not select.select([rig.host], [], [], 0)[0])
+    numbers = [Packet(*struct.unpack_from("!4I", data, 8)).number for data in rig.received]
+    assert numbers == sorted(numbers)
+
+
+def _dealt_with(rig) -> int:
+    counts = rig.counts() + rig.counts(NO_DEPLOYMENT)
+    return counts.total() - counts["entered"]

@@ -112,10 +112,18 @@ class Hosts:
                 if deployments.get(port.vni) != self._deployments.get(port.vni):
                     del self._recent[port]
                     self._searched_until.pop(port, None)
+            has_new_ports = not deployments.keys() <= self._deployments.keys()
             self._deployments = deployments
             self._intake.steer(deployments)
             self._await_notices()
             self._watch_intake()
+            if has_new_ports:
+                self._empty_common_socket()
+
+    def _empty_common_socket(self) -> None:
+        """Reads what came for the VNIs without a socket of their own, so that nothing later gets ahead."""
+        if not self._has_left:
+            self._datapath.empty_intake(self._intake.sockets[0].fileno())
 
     def follow_deliveries(self) -> None:
         """Has the datapath send what the machine delivers. What has no socket comes to `send`."""
@@ -134,7 +142,9 @@ class Hosts:
                 self._datapath.add_delivery(outlet, sock.fileno(), port.vni)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
+        """What has passed the earlier rules on a VNI with no port is among the strays when this returns."""
         self._intake.restrict_senders(rules)
+        self._empty_common_socket()
 
     def send(self, notice: Delivery | TooBig | MayGrow) -> None:
         if isinstance(notice, MayGrow):
