@@ -542,8 +542,7 @@ class Router:
         invited = situation.silent_endpoints().intersection(routing.entries)
         routing = _with_silent_ports_stranded(routing, release, invited)
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
-        is_makeshift = bool(borrows_from or job.without_bypasses or job.is_explicit)
-        is_makeshift |= schedule.is_displaced(situation, release, unscheduled)
+        is_makeshift = bool(borrows_from or job.without_bypasses)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
         return Generation(
             number=state.next_serial(),
@@ -552,7 +551,7 @@ class Router:
             routing=routing,
             first_tags=first_tags,
             hosts=unscheduled.hosts,
-            missing=_missing(situation, release, routing, is_makeshift=is_makeshift),
+            missing=_missing(situation, deployment, release, routing, is_makeshift=is_makeshift),
             created_s=now_s,
             waits=waits,
             silent_waits=silent_waits,
@@ -695,7 +694,7 @@ def holders_of(situation: Situation, generation: Generation | None) -> dict[str,
 
 
 def _missing(
-    situation: Situation, release: Release, routing: Routing, *, is_makeshift: bool
+    situation: Situation, deployment: Deployment, release: Release, routing: Routing, *, is_makeshift: bool
 ) -> frozenset[str]:
     """Return the nodes and links that the routes would have used, had they been there."""
     outage, hold_downs = situation.outage(), situation.state.hold_downs
@@ -707,7 +706,7 @@ def _missing(
     # a large outage every wave would have them all routed anew.
     if is_makeshift or (_is_flawed(routing, release) and not lacks_only_endpoints):
         return away.union(hold_downs)
-    usual = set(release.carrying)
+    usual = set(release.carrying) | schedule.switches_to_rest_on(situation.state, deployment.id)
     for route in release.placement.routes:
         usual.update(route.path)
     for port in ports:
@@ -718,16 +717,23 @@ def _missing(
 def unreserved_entries(
     situation: Situation, deployment: Deployment, release: Release, routing: Routing
 ) -> tuple[Reason, ...]:
-    """List the nodes on which routes, if they lasted, would take the entries of some next generation."""
+    """List the nodes on which routes, if they lasted, would leave no entries for somebody's next generation.
+
+    Beyond their reservation they may use what others keep for their next, since those can flip in turns.
+    """
     reserved, reasons = charge_for(release).route_entries, []
-    beyond = {node: GENERATIONS * count for node, count in lasting_entries(routing).items()}
-    beyond = {node: count for node, count in beyond.items() if count > reserved.get(node, 0)}
-    others = others_of(charges_of(situation.state), deployment.id).route_entries if beyond else {}
+    counts = lasting_entries(routing).items()
+    beyond = {node: count for node, count in counts if GENERATIONS * count > reserved.get(node, 0)}
+    charges = charges_of(situation.state) if beyond else {}
+    others = [charge.route_entries for name, charge in charges.items() if name != deployment.id]
     for node, count in beyond.items():
-        free = max(0, most_route_entries(situation.fabric, node) - others.get(node, 0))
-        if count > free:
-            message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."
-            reasons.append(Reason("route_entries", message, count, free, subjects=(node,)))
+        held = [entries.get(node, 0) // GENERATIONS for entries in others]
+        free = most_route_entries(situation.fabric, node) - sum(held)
+        if (needed := count + max([count, *held])) > free:
+            message = f"{deployment.name} and a next generation need {needed} route entries on {node}."
+            reasons.append(
+                Reason("route_entries", f"{message} It has {free}.", needed, free, subjects=(node,))
+            )
     return tuple(reasons)
 
 

@@ -167,6 +167,11 @@ def is_displaced(situation: Situation, release: Release, job: RouteJob) -> bool:
     return not (has_all_copies and release.carrying.isdisjoint(job.outage.nodes | job.outage.draining))
 
 
+def switches_to_rest_on(state: State, deployment: str) -> set[str]:
+    """Return the switches that a deployment's routes in the schedule cross. A detour round one is passing."""
+    return set[str]().union(*map(_switches_of, state.resting.get(deployment, ())))
+
+
 def holds_unscheduled_room(state: State, deployment: str, release: Release, routing: Routing) -> bool:
     """Say whether routes put more on a link than is reserved, or was rehearsed for them to rest on."""
     allowed = [charge_for(release).load, *(routes.load for routes in state.resting.get(deployment, ()))]
