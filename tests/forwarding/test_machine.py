@@ -363,3 +363,16 @@ def test_a_standby_that_once_took_over_gets_its_idle_owners_cells_again():
     scene.flip(second)
     scene.run()
     assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
+
+
+@pytest.mark.xfail(reason="A standby stands in for a silent owner, and lacks its latest writes.", strict=True)
+def test_no_write_is_lost_when_the_owner_is_only_paused():
+    scene = Scene(stateful(1, "b"))
+    scene.traffic(10)
+    scene.run()
+    scene.paused.add("b")
+    for neighbour in scene.nodes["b"].link_numbers:
+        scene.cut(neighbour, "b")
+    scene.traffic(10)
+    scene.run()
+    assert scene.counts_are_exact()

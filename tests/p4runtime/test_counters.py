@@ -1,6 +1,5 @@
 """A counter is read whole or not at all, a write to one holds, and a crash takes only the latest counts."""
 
-import asyncio
 import signal
 from contextlib import contextmanager
 
@@ -8,13 +7,10 @@ import grpc
 import pytest
 from finsy.proto import p4r
 
-from tasuki import store
-from tasuki.cluster.layout.blueprint import Blueprint
-from tasuki.cluster.store_access import reach_store
-from tasuki.control import ledger
 from tasuki.rollout import counters
 from tests.p4runtime.test_one_switch import TO_HOST
 from tests.support.p4runtime import IDS, INSERT, MODIFY, frame
+from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
 CELL = p4r.CounterEntry(counter_id=IDS["seen"], index={"index": 3}, data={})
@@ -62,13 +58,7 @@ def test_a_counter_is_neither_read_nor_set_without_a_silent_copy(switch):
 
 
 def stored_counts(switch) -> int:
-    folder = switch.rig.cluster.state
-
-    async def read():
-        async with reach_store(Blueprint.read(folder.blueprint_file), folder) as opened:
-            return ledger.load_state(await store.read_ledger(opened))
-
-    state = asyncio.run(read())
+    state = stored_state(switch.rig)
     known = counters.last_known(state, state.named(switch.name).id)
     return sum(packets for _, arrays in known for packets, _ in arrays.get("ingress.seen", {}).values())
 

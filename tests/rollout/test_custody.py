@@ -29,6 +29,12 @@ def holders(cluster: Scenario, register: str = REGISTER) -> tuple[str, ...]:
     return cluster.leader.state.current("a").routing.holders[register]
 
 
+def pause(cluster: Scenario, switches) -> None:
+    """No packet waits in their sockets, so a standby has no reason to stand in when it wakes."""
+    fail(cluster, switches, "pause")
+    cluster.wiring.long_silent.update(switches)
+
+
 def wake(cluster: Scenario, *switches: str) -> None:
     for switch in switches:
         cluster.wiring.processes[switch].paused = False
@@ -50,7 +56,7 @@ def expect_counting_to_go_on(cluster: Scenario, register: str = REGISTER) -> Non
 @pytest.mark.parametrize("seconds", [4, 20, 100])
 def test_cells_outlast_a_pause_of_both_their_holders(seconds):
     cluster = counting_cluster()
-    fail(cluster, paused := holders(cluster), "pause")
+    pause(cluster, paused := holders(cluster))
     cluster.wait(seconds)
     wake(cluster, *paused)
     expect_counting_to_go_on(cluster)
@@ -58,12 +64,43 @@ def test_cells_outlast_a_pause_of_both_their_holders(seconds):
 
 def test_cells_outlast_a_pause_of_both_their_holders_and_a_change_of_leader():
     cluster = counting_cluster()
-    fail(cluster, paused := holders(cluster), "pause")
+    pause(cluster, paused := holders(cluster))
     cluster.wait(15)
     cluster.leader = None
     cluster.wait(15)
     wake(cluster, *paused)
     expect_counting_to_go_on(cluster)
+
+
+def test_an_owner_that_wakes_just_after_its_standby_keeps_its_latest_writes():
+    cluster = counting_cluster()
+    owner, standby = holders(cluster)
+    pause(cluster, [standby])
+    with cluster.stalled():
+        cluster.wait(2)
+        rest(cluster, 0.5)
+        pause(cluster, [owner])
+        rest(cluster, 3)
+    rest(cluster, 2)
+    wake(cluster, standby)
+    rest(cluster, 0.7)
+    wake(cluster, owner)
+    rest(cluster, 2)
+    expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.xfail(
+    reason="A standby is let go before the leader has stored the cells in its place.", strict=True
+)
+def test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogrammed():
+    cluster = slow_cluster("xY", reprogram_ms=2000)
+    cluster.wait(1)
+    busy, owner = holders(cluster, "a:r1")
+    reprogram(cluster, busy)
+    counted = len(cluster.promises.seen["a:r1"])
+    fail(cluster, [owner], "kill")
+    cluster.wait(6)
+    assert min(cluster.promises.seen["a:r1"][counted:]) > 1
 
 
 def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():
@@ -136,7 +173,7 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
 
 def test_a_switch_is_not_drained_while_only_it_has_the_cells():
     cluster = counting_cluster()
-    fail(cluster, paused := holders(cluster), "pause")
+    pause(cluster, paused := holders(cluster))
     cluster.change(intent.request_maintenance, "m", paused, "operator", allow_drops=False)
     cluster.wait(90)
     assert not maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"]).drained
@@ -148,7 +185,7 @@ def test_a_switch_is_not_drained_while_only_it_has_the_cells():
 
 def test_an_operator_can_give_up_holders_that_stay_silent_and_the_loss_is_reported():
     cluster = counting_cluster()
-    fail(cluster, paused := holders(cluster), "pause")
+    pause(cluster, paused := holders(cluster))
     counted = len(cluster.promises.seen[REGISTER])
     cluster.wait(70)
     assert len(cluster.promises.seen[REGISTER]) == counted
@@ -186,7 +223,7 @@ def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over():
 
 def test_a_stop_names_the_registers_of_silent_holders_and_saves_them_when_it_is_repeated():
     cluster = counting_cluster()
-    fail(cluster, paused := holders(cluster), "pause")
+    pause(cluster, paused := holders(cluster))
     assert stop(cluster) == [f"the register {REGISTER} on {paused[0]}"]
     wake(cluster, *paused)
     rest(cluster, 1)
@@ -197,7 +234,7 @@ def test_a_stop_names_the_registers_of_silent_holders_and_saves_them_when_it_is_
 
 def test_cells_that_a_stop_could_not_save_are_still_there_at_the_start():
     cluster = counting_cluster()
-    fail(cluster, paused := holders(cluster), "pause")
+    pause(cluster, paused := holders(cluster))
     assert stop(cluster)
     start(cluster)
     cluster.wait(2)
@@ -221,3 +258,23 @@ def test_the_cells_that_a_restore_loses_are_reported():
     cluster = counting_cluster()
     restore(cluster)
     assert losses(cluster) == 1
+
+
+def test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach():
+    cluster = counting_cluster()
+    uplinks = [
+        switch
+        for rack in (min, max)
+        for switch in cluster.fabric.endpoints[rack(cluster.fabric.endpoints)].switches
+    ]
+    cluster.change(
+        intent.request_maintenance, "m", (*uplinks, *holders(cluster)), "operator", allow_drops=True
+    )
+    request = cluster.leader.state.maintenance["m"]
+    cluster.until(lambda: maintenance_progress(cluster.situation, request).state != "draining", 60)
+    holder = holders(cluster)[0]
+    cluster.change(intent.request_maintenance, "n", (holder,), "operator", allow_drops=True)
+    cluster.until(lambda: cluster.situation.admin_state(holder) is AdminState.DRAINED, 60)
+    for name in "mn":
+        cluster.change(intent.end_maintenance, name, "operator")
+    expect_counting_to_go_on(cluster)

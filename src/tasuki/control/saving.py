@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from tasuki.control.domain import Fleet
-from tasuki.errors import NotFoundError, TasukiError, UnavailableError
+from tasuki.errors import TasukiError
 from tasuki.forwarding import Page
-from tasuki.rollout import CellsRead, Situation, State, owner_of, packet_counts
+from tasuki.rollout import CellsRead, Generation, Situation, State, custody, owner_of, packet_counts
 from tasuki.rollout.counters import CopyId, counting_copies, take_checkpoints
 from tasuki.rollout.state import Arrays
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
@@ -20,6 +22,9 @@ _CELLS_PER_S = 20_000
 _COST_OF_A_READ = 100
 """In cells."""
 _LOOK_FOR_RETURNS_EVERY_S = 0.25
+_LOOK_FOR_LONE_OWNERS_EVERY_S = 0.1
+_STORE_LONE_CELLS_EVERY_S = 1.0
+_PAGES_PER_S = 100
 
 
 async def read_cells(fleet: Fleet, holders: Mapping[str, tuple[str, ...]]) -> dict[str, CellsRead]:
@@ -37,7 +42,7 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
     """Ask every holder for its first page, and the one with the highest stamp for the rest."""
     firsts: dict[str, NextPage] = {}
     for switch in holders:
-        with contextlib.suppress(NotFoundError, UnavailableError):
+        with contextlib.suppress(TasukiError):
             firsts[switch] = await fleet.read_page(switch, RegisterQuery(register, 0))
     while firsts:
         switch = max(firsts, key=lambda each: firsts[each].stamp)
@@ -47,7 +52,7 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
             while page:
                 pages.append(page)
                 page = (await fleet.read_page(switch, RegisterQuery(register, page.stop))).page
-        except (NotFoundError, UnavailableError):
+        except TasukiError:
             del firsts[switch]
         else:
             return CellsRead(tuple(pages), frozenset(firsts))
@@ -55,7 +60,7 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
 
 
 class Checkpoints:
-    """Stores the counters of copies that are in use, now and then. See `rollout/counters.py`."""
+    """Stores, now and then, what one crash would take: counters, and the registers that have no standby."""
 
     def __init__(
         self,
@@ -89,6 +94,36 @@ class Checkpoints:
                 self._packets_when_read.update({copy: packets[copy] for copy in read})
                 cells = sum(len(each) for arrays in read.values() for each in arrays.values())
                 await asyncio.sleep((cells + len(packets) * _COST_OF_A_READ) / _CELLS_PER_S)
+
+    async def stand_in_for_standbys(self) -> None:
+        """Until cancelled, store each register that has lost its standby: at once, and then as it changes."""
+        stored_s: dict[int, float] = {}
+        while True:
+            await asyncio.sleep(_LOOK_FOR_LONE_OWNERS_EVERY_S)
+            earlier_s, stored_s = stored_s, {}
+            for deployment in list(self._situation().state.deployments):
+                situation = self._situation()
+                current, lone = (
+                    situation.state.current(deployment),
+                    custody.lone_owners(situation.state, deployment),
+                )
+                lone = {register: holders for register, holders in lone.items() if situation.up(holders[0])}
+                if current is None or not lone:
+                    continue
+                stored_s[current.number] = earlier_s.get(current.number, -math.inf)
+                if time.monotonic() >= stored_s[current.number] + _STORE_LONE_CELLS_EVERY_S:
+                    pages = await self._store_cells(current, lone)
+                    stored_s[current.number] = time.monotonic() + pages / _PAGES_PER_S
+
+    async def _store_cells(self, current: Generation, holders: Mapping[str, tuple[str, ...]]) -> int:
+        """Returns how many pages that took."""
+        found = await read_cells(self._fleet, holders)
+        pages = {register: read.pages for register, read in found.items() if read.pages}
+        saved = self._situation().state.saved_cells
+        if any(new != saved.get(register) for register, new in pages.items()):
+            with contextlib.suppress(TasukiError):
+                await self._change(partial(custody.store_lone_cells, read_in=current, pages=pages))
+        return sum(map(len, pages.values()))
 
     async def follow_returns(self) -> None:
         """Until cancelled, read each copy that had cells set without it, as soon as it is back."""

@@ -25,7 +25,7 @@ software. `stopping` and `restoring` take a cluster down and up. `status`, `fore
 `freshness` only report.
 """
 
-from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, tenancy
+from tasuki.rollout import custody, forecast, intent, reconciler, restoring, stopping, tenancy
 from tasuki.rollout.accounts import packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.clock import SteadyClock
@@ -124,6 +124,7 @@ __all__ = [
     "Version",
     "add_cells",
     "admits_packets",
+    "custody",
     "forecast",
     "hosts_of",
     "intent",

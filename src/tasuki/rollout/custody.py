@@ -13,11 +13,11 @@ has the register. That holds because of three rules.
 Only a switch that is known to have lost its memory is not waited for. Silence is not death.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import
+from tasuki.forwarding import Export, Import, Page
 from tasuki.p4 import is_added
 from tasuki.place import Routing
 from tasuki.rollout.accounts import book_lost_registers
@@ -136,9 +136,24 @@ def usable_hosts(situation: Situation, current: Generation | None, release: Rele
     rows = []
     for segment, row in zip(release.chain.segments, hosts, strict=True):
         registers = filter(_is_the_tenants, (register.id for register in segment.registers))
-        awaited = (each for register in registers for each in needed(situation, current, register))
-        rows.append(row if all(any(map(situation.up, each)) for each in awaited) else ())
+        sets = (each for register in registers for each in awaited(situation, current, register))
+        rows.append(row if all(any(map(situation.up, each)) for each in sets) else ())
     return tuple(rows)
+
+
+def awaited(situation: Situation, current: Generation | None, register: str) -> list[tuple[str, ...]]:
+    """As `needed`, but a standby that has only just returned does not count yet.
+
+    Switches that fell silent together often return together, and its owner may have later writes.
+    """
+    returned_s, lately_s = (
+        situation.observed.back_since,
+        situation.now_s - situation.policy.wait_for_an_owner_s,
+    )
+    rows = []
+    for first, *standbys in needed(situation, current, register):
+        rows.append((first, *(each for each in standbys if returned_s.get(each, lately_s) <= lately_s)))
+    return rows
 
 
 def left_behind(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
@@ -281,3 +296,27 @@ def _is_confirmed(situation: Situation, generation: Generation, register: str) -
         if progress is None or register not in progress.confirmed:
             return False
     return bool(holders)
+
+
+# Registers with one holder
+
+
+def lone_owners(state: State, deployment: str) -> dict[str, tuple[str, ...]]:
+    """Return the holder of each register that should have a standby, has none, and has no keeper either."""
+    current = state.current(deployment)
+    release = state.release(current.release) if current else None
+    if current is None or release is None or release.chain.service.copies < 2:
+        return {}
+    lone: dict[str, tuple[str, ...]] = {}
+    for register, holders in current.routing.holders.items():
+        if len(holders) == 1 and register not in current.keepers and _is_the_tenants(register):
+            lone[register] = holders
+    return lone
+
+
+def store_lone_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
+    """Store cells in place of a standby. They are used only if no switch has any, as after a planned stop."""
+    state, current = given.draft().state, given.state.current(read_in.deployment)
+    if current and current.number == read_in.number:
+        state.saved_cells.update({r: new for r, new in pages.items() if new != state.saved_cells.get(r, ())})
+    return state

@@ -44,6 +44,8 @@ class Policy:
     """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
     sweep_for_silent_every_s: float = 1.5
     """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
+    wait_for_an_owner_s: float = 1.0
+    """A standby that is back from silence waits this long for its owner, who may have later writes."""
     give_up_a_holder_after_s: float = 60.0
     """A drain that allows drops gives up the registers of a switch that has been silent this long."""
     rebuild_after_s: float = 8.0

@@ -41,6 +41,8 @@ class Observed:
     """Those of them whose process has ended, by the word of its supervisor. They will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
+    back_since: Mapping[str, float] = field(default_factory=dict)
+    """When that ended."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
     """The last report of each node's previous boot, which the planner may not have seen."""
     is_complete: bool = False
@@ -106,6 +108,7 @@ class Observer:
         self._down: dict[str, float] = {}
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
+        self._back_since: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless: dict[int, frozenset[str]] = {}
         self._troubles: dict[str, set[int]] = {}
@@ -123,6 +126,7 @@ class Observer:
                 down=dict(self._down),
                 dead=frozenset(self._dead),
                 back=dict(self._back),
+                back_since=dict(self._back_since),
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
                 news=self._news,
@@ -159,7 +163,7 @@ class Observer:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
             if node in self._down:
-                self._back[node] = now_s - self._down.pop(node)
+                self._back[node], self._back_since[node] = now_s - self._down.pop(node), now_s
         if is_news:
             self._news += 1
             self._mishaps += not goes_well

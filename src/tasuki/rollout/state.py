@@ -474,7 +474,7 @@ class State:
 
     `serial` is the last number given to anything, and the revision of every node's config.
     `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
-    `saved_cells` has the registers that a planned stop saved, until a generation has taken them over.
+    `saved_cells` has the registers that were saved by a planned stop, or for want of a standby.
     `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
     """
 

@@ -19,7 +19,17 @@ from tasuki import api
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
-from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, add_cells, owner_of, repeats
+from tasuki.rollout import (
+    AdminState,
+    Deployment,
+    Situation,
+    State,
+    Totals,
+    add_cells,
+    owner_of,
+    repeats,
+    stopping,
+)
 from tasuki.rollout.counters import CopyId, counting_copies, is_overruled, last_known, set_counters
 from tasuki.rollout.routes import holders_of
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
@@ -241,7 +251,7 @@ async def read_registers(
     leader: Leader, deployment: Deployment, *, only: str | None = None, start: int = 0
 ) -> list[api.Register]:
     """Read the registers that serve, from cell `start` on, until the answer is full."""
-    registers = [each for each in serving_registers(leader.state, deployment) if only in (None, each.name)]
+    registers = [each for each in await _serving(leader, deployment) if only in (None, each.name)]
     if only is not None and not registers:
         raise NotFoundError(f"The version of {deployment.name} that serves has no register {only!r}.")
     found, room_words = [], _MOST_WORDS_IN_AN_ANSWER
@@ -266,15 +276,23 @@ async def read_registers(
     return found
 
 
-def serving_registers(state: State, deployment: Deployment) -> list[Register]:
-    """Return the registers that a packet would meet now, whatever later version is on its way."""
-    current = state.current(deployment.id)
-    release = state.release(current.release) if current else None
-    if release is None and state.deployments.get(deployment.id, deployment).is_starting:
-        raise UnavailableError(f"The registers of {deployment.name} can be read once it has started again.")
-    return (
-        [register for segment in release.chain.segments for register in segment.registers] if release else []
-    )
+async def _serving(leader: Leader, deployment: Deployment) -> list[Register]:
+    """Return the registers that a packet would meet now, whatever later version is on its way.
+
+    A deployment that is starting again is given a moment, so that it never seems to have none.
+    """
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    while time.monotonic() < deadline_s:
+        situation = leader.situation()
+        state, current = situation.state, situation.state.current(deployment.id)
+        if current and (release := state.release(current.release)):
+            return [register for segment in release.chain.segments for register in segment.registers]
+        if not state.deployments.get(deployment.id, deployment).is_starting:
+            return []
+        if state.is_stopped and not stopping.has_restarted(situation):
+            raise ConflictError("The cluster is stopped. Registers can be read once it has started again.")
+        await asyncio.sleep(_RETRY_AFTER_S)
+    raise UnavailableError(f"The registers of {deployment.name} can be read once it has started again.")
 
 
 async def read_pages(leader: Leader, deployment: Deployment, register: Register) -> list[Page]:

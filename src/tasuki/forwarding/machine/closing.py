@@ -207,6 +207,8 @@ class Closing:
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
+        if vertex.holding and vertex.is_owner and not vertex.generation.superseded:
+            return  # Even if no packet can come, it has yet to confirm its cells and pass them on.
         if self._may_yet_send(vertex):
             self.behind_packets[vertex] = None
         else:

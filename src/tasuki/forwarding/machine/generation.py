@@ -97,6 +97,11 @@ class Vertex:
         return bool(self.sources)
 
     @property
+    def is_owner(self) -> bool:
+        action = self.entry.action
+        return isinstance(action, Run) and not action.standby and bool(self.registers)
+
+    @property
     def is_deposed(self) -> bool:
         """Whether this is an owner's `Run` whose standby has taken over."""
         action = self.entry.action

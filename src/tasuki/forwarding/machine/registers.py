@@ -149,12 +149,13 @@ class Registers:
     def lacks_cells(self, run: Vertex, *, standby: bool) -> bool:
         """Whether a `Run` would meet other cells than the register's, if it were given packets.
 
-        An owner needs every hand-over whole. A standby needs that and some cells, or else its owner's.
+        An owner needs every hand-over whole. A standby needs that and cells that an owner has had, or else
+        those of its own owner.
         """
         generation = run.generation
         broken = {register.id for vertex in generation.broken_hand_overs for register in vertex.registers}
         for array in self._arrays_of(run):
-            is_short = array.register.id in broken or (standby and array.stamp == UNUSED)
+            is_short = array.register.id in broken or (standby and array.stamp <= RESTORED)
             if is_short and array.register.id not in generation.confirmed:
                 return True
         return False

@@ -1,0 +1,23 @@
+"""A register whose standby is away is stored in its place, so that one crash does not empty it."""
+
+import signal
+
+from tests.cluster.test_old_state import FRAME
+from tests.support.cluster import running_rig
+from tests.support.store import stored_state
+from tests.support.waiting import eventually
+
+
+def test_the_cells_outlast_a_crash_of_their_only_holder(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        rig.send(100, FRAME)
+        eventually(lambda: rig.client.registers("app")[0].cells)
+        state = stored_state(rig)
+        [(owner, standby)] = state.current(state.named("app").id).routing.holders.values()
+        rig.cluster.stop(standby)
+        eventually(lambda: stored_state(rig).saved_cells)
+        rig.cluster.signal(signal.SIGKILL, owner)
+        rig.cluster.start(standby)
+        eventually(lambda: rig.client.deployment("app").register_losses)
+        assert rig.client.registers("app")[0].cells == {3: 7}
