@@ -25,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("workload", type=Path, nargs="?", help="a workload folder; without it, RECORD is only judged again")
     add("record", type=Path, help="a new folder, for the record and the cluster's state and logs")
-    add("--minutes", type=float, default=12.15, help="of faults and edits; a soak is just a long run")
+    add("--minutes", type=float, default=13.5, help="of faults and edits; a soak is just a long run")
     add("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
     add("--phases", nargs="+", choices=PHASES, help=f"in turn; by default {DEFAULT_PHASES}")
     add("--machines", action="store_true", help=f"six network namespaces; by default {MACHINES_PHASES}")

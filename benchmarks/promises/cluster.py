@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import random
+import signal
 import ssl
 import subprocess
 import sys
@@ -104,10 +105,11 @@ class Processes:
         return [self.state]
 
     def up(self) -> None:
+        began, files = time.time(), [state / "cluster.json" for state in self.states]
         with (self.state.parent / "up.log").open("a") as log:
             self._supervisors = [subprocess.Popen(up, stdout=log, stderr=log) for up in self._up_commands()]
         deadline = time.time() + PATIENCE_S
-        while not all((state / "cluster.json").exists() for state in self.states):
+        while not all(_is_newer(file, began) for file in files):
             if any(each.poll() is not None for each in self._supervisors) or time.time() > deadline:
                 raise TimeoutError("the cluster did not come up")
             time.sleep(0.2)
@@ -117,6 +119,14 @@ class Processes:
         for supervisor in self._supervisors:
             supervisor.terminate()
         return max((abs(supervisor.wait()) for supervisor in self._supervisors), default=0)
+
+    def lose_power(self) -> None:
+        listed = self.named("store", "orchestrator", "controller", "switch", "endpoint")
+        for supervisor in self._supervisors:
+            supervisor.kill()
+        self.signal(listed, signal.SIGKILL)
+        for supervisor in self._supervisors:
+            supervisor.wait()
 
     def listed(self) -> list[Note]:
         """Each with its machine's `state`. A machine that is stopped has none."""
@@ -155,6 +165,13 @@ class Processes:
     def _up_commands(self) -> list[list[object]]:
         options = ["--store", "etcd", "--orchestrators", "3", "--no-restart"]
         return [[command(), "up", self.fabric, "--state", self.state, *options]]
+
+
+def _is_newer(file: Path, than: float) -> bool:
+    try:
+        return file.stat().st_mtime > than
+    except FileNotFoundError:
+        return False
 
 
 def command() -> Path:

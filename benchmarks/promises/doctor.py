@@ -431,7 +431,9 @@ def _show_a_row_from_before_a_write(record: Record) -> None:
         if step["action"] == "write" and step["status"] == 200 and step["packets"]:
             _, table, key, _ = step["changes"][0]
             old = next((row[2] for row in before["read"]["rows"] if row[:2] == [table, key]), 0)
-            shown = {row[0]: row[2] for row in step["read"]["rows"] if row[1] == key} | {table: old}
+            shown = {r[0]: r[2] for r in step["read"]["rows"] if r[1] == key and r[0] != "ranked"} | {
+                table: old
+            }
             packet = next(packet for packet in step["packets"] if packet["key"] == key)
             arrival = {
                 "serial": packet["serial"],
@@ -439,8 +441,24 @@ def _show_a_row_from_before_a_write(record: Record) -> None:
                 "is_icmp": False,
                 "rows": 0,
                 "extra": 0,
+                "ranked": next((row[2] for row in step["read"]["rows"] if row[0] == "ranked"), 0),
             }
             record.notes["ledger_arrival"].append(arrival | shown)
+
+
+def _let_a_later_row_win(record: Record) -> None:
+    for step in record.notes["ledger"]:
+        ranked = [value for table, _, value in step["read"]["rows"] if table == "ranked"]
+        serials = {packet["serial"] for packet in step["packets"]}
+        for arrival in record.notes["ledger_arrival"]:
+            if len(ranked) > 1 and arrival["serial"] in serials:
+                arrival["ranked"] = ranked[1]
+
+
+def _hold_a_write_under_a_lasting_fault(record: Record) -> None:
+    _stall_under_a_lasting_fault(record)
+    _first(record, "entry_write")["ended"] += 31
+    _clue(record, record.when(_first(record, "entry_write")["began"]))
 
 
 def _answer_a_frame(size: str, *answers: bool) -> Lie:
@@ -519,6 +537,8 @@ LIES: dict[str, Lie] = {
     "accounts_balance": lambda r: _pulse(r).update(entered=10**9),
     "old_writes_survive": _set_a_register_back,
     "registers_read_true": _misread("register", cells={}),
+    "presets_hold": _misread("register", owner="a switch", cells={}),
+    "writes_end": _hold_a_write_under_a_lasting_fault,
     "counters_keep_count": _misread("counter", packets=-(10**6), unreachable=[]),
     "entries_follow_their_rules": _lose_a_write,
     "packets_meet_the_entries": _show_a_row_from_before_a_write,
@@ -574,6 +594,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     "entries_follow_their_rules": [
         _spoil_the_ledger("undo"),
         _spoil_the_ledger("plan"),
+        lambda r: _first(r, "ledger", action="look").update(is_as_submitted=False),
         lambda r: _first(r, "ledger", action="edit")["answer"].update(discarded_writes=7),
         lambda r: _first(r, "ledger", action="repeat").update(status=422),
     ],
@@ -582,6 +603,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _answer_a_frame("grown"),
         _answer_a_frame("oversize", False),
     ],
+    "packets_meet_the_entries": [_let_a_later_row_win],
     "deletions_last": [_race("repeat", 404)],
     "backups_stay_backups": [_tell_a_controller("backup", "told", is_primary=True)],
     "backups_restore": [

@@ -28,13 +28,14 @@ PHASES = {
     "operations": ("operations", "drains"),
     "refits": ("refits", "control", "nodes"),
     "stops": ("stops",),
+    "power": ("power",),
     "lasting": ("lasting", "drains"),
     "mass": ("mass",),
     "control-cuts": ("control-cuts", "drains"),
     "cuts": ("cuts",),
 }
 DEFAULT_PHASES = ["control", "switches", "together", "leaderless", "returning", "refits", "operations"]
-DEFAULT_PHASES += ["stops", "lasting"]
+DEFAULT_PHASES += ["stops", "power", "lasting"]
 MACHINES_PHASES = ["control-cuts", "cuts"]
 LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything waits for a silent node.
 DRAIN_WITHIN_S = 60
@@ -96,6 +97,7 @@ class Saboteur:
             "drains": [self._drain],
             "mass": [self._mass],
             "stops": [self._stop, self._halt, self._stop_with_a_rack_out],
+            "power": [self._lose_power],
             "lasting": [self._lasting],
             "control-cuts": [
                 lambda: self._cut_leader(CONTROL_MACHINES + NODE_MACHINES, resets=False),
@@ -193,6 +195,18 @@ class Saboteur:
         """The quiet rack is cut off by a drain, which must cost the other racks nothing."""
         with self._drained(self._uplinks(QUIET_RACK), allow_drops=True):
             self._stop()
+
+    def _lose_power(self) -> None:
+        """Every process is killed at once, and so is `tasuki up`, which is then run again."""
+        nodes, at = self.processes.named("switch", "endpoint"), time.time()
+        self.processes.lose_power()
+        struck = time.time()
+        time.sleep(2)
+        self.processes.up()
+        times = {"at": at, "struck": struck, "until": time.time()}
+        self.recorder.note("fault", role="control", how="kill", names=[], **times)
+        self.recorder.note("fault", role="machine", how="kill", names=nodes, **times)
+        time.sleep(25)
 
     def _lasting(self) -> None:
         """Two faults outlast every wait: one of a host, and one of the quiet rack. All else must go on."""

@@ -20,7 +20,7 @@ from .workload import QUIET_RACK
 
 LEDGER, RACED = "check-ledger", "check-scratch-raced"
 KEYS = range(1, 5)
-TABLES = {"narrow": ("rows",), "larger": ("rows",), "wide": ("rows", "extra")}
+TABLES = {"narrow": ("rows", "ranked"), "larger": ("rows", "ranked"), "wide": programs.WRITING_TABLES}
 """The ledger's programs, and the tables of each. `wide` also adds more bytes to a packet."""
 KEPT_VERSIONS = 10
 ANSWER_WITHIN_S = 2
@@ -43,6 +43,7 @@ class Ledger:
         self._path = f"/v1/deployments/{LEDGER}"
         self._serials, self._values = itertools.count(1), itertools.count(1)
         self._programs: dict[int, str] = {}
+        self._submitted: dict[int, Note] = {}
         self._rows: list[list] = []
         self._keyed: list[tuple[str, str, Note | None, str]] = []
         self._is_paused = False
@@ -53,7 +54,7 @@ class Ledger:
 
     def work(self, stop: threading.Event) -> None:
         steps = [self._write] * 10 + [self._pause_or_resume, self._plan, self._repeat, self._undo, self._undo]
-        steps += [lambda: self._edit(keeps=True)] * 2 + [lambda: self._edit(keeps=False)]
+        steps += [lambda: self._edit(keeps=True)] * 2 + [lambda: self._edit(keeps=False), self._look_back]
         threading.Thread(target=self._listen, daemon=True).start()
         while not stop.wait(self._rng.uniform(0, 1)):
             self._rng.choice(steps)()
@@ -91,6 +92,13 @@ class Ledger:
             "undo", "POST", f"/versions/{number}/restore", None, to=number, program=self._programs[number]
         )
 
+    def _look_back(self) -> None:
+        kept = [number for number in self._submitted if number > max(self._programs) - KEPT_VERSIONS]
+        if kept:
+            number = self._rng.choice(kept)
+            answer = self._api.call("GET", f"{self._path}/versions/{number}")
+            self._note("look", answer, is_as_submitted=answer.document == self._submitted[number])
+
     def _pause_or_resume(self) -> None:
         action = "resume" if self._is_paused else "pause"
         self._is_paused = not self._is_paused
@@ -122,6 +130,8 @@ class Ledger:
         answer = self._api.call(method, self._path + path, body, key=key)
         if answer.status in (200, 201):
             self._keyed.append((method, path, body, key))
+            if action == "edit":
+                self._submitted[answer.document["version"]] = body
             if action != "write":
                 self._programs[answer.document["version"]] = said["program"]
         self._note(action, answer, key=key, **said)
@@ -129,7 +139,7 @@ class Ledger:
     def _note(self, action: str, answer: Answer, **said: object) -> None:
         entries, status = self._api.get(f"{self._path}/entries"), self._api.call("GET", self._path)
         self._rows = [
-            [row["table"], row["match"]["key"], row["action_params"]["to"]]
+            [row["table"], programs.key_of(row), row["action_params"]["to"]]
             for row in entries["table_entries"]
             if not row.get("default_action")
         ]
@@ -138,7 +148,7 @@ class Ledger:
             "ledger",
             action=action,
             status=answer.status,
-            answer={} if action == "plan" else answer.document,
+            answer={} if action in ("plan", "look") else answer.document,
             read={"version": entries["version"], "revision": entries["revision"], "rows": self._rows},
             live_version=live,
             tenant_mtu_bytes=mtu_bytes,
@@ -169,8 +179,8 @@ class Ledger:
             if frame[_PROTOCOL_AT] == _ICMP:
                 at, shown = _QUOTED_SERIAL_AT, {"is_icmp": True}
             else:
-                *_, rows, extra = programs.FIELDS.unpack_from(frame, programs.HEADERS_BYTES)
-                at, shown = _SERIAL_AT, {"is_icmp": False, "rows": rows, "extra": extra}
+                _, _, _, *values = programs.FIELDS.unpack_from(frame, programs.HEADERS_BYTES)
+                at, shown = _SERIAL_AT, dict(zip(programs.WRITING_TABLES, values, strict=True), is_icmp=False)
             serial = int.from_bytes(frame[at : at + 4])
             self._recorder.note("ledger_arrival", serial=serial, at=time.time(), **shown)
             self._unanswered.discard(serial)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .cluster import Api, Processes
 from .probes import IDLE, TALLY
-from .programs import COUNTER, REGISTER
+from .programs import COUNTER, REGISTER, frame
 from .record import Note, Recorder
 from .traffic import MAGIC, MARK
 
@@ -64,7 +64,8 @@ class Observer:
         self.recorder.note("capture", link=[node, neighbour], lengths=sorted(lengths), **answer.times)
 
     def arrays(self) -> None:
-        """The counter and the register of each deployment that tallies its packets."""
+        """Each tally's counter and register. A trace must change neither."""
+        self.api.call("POST", f"/v1/deployments/{TALLY}/trace", {"port": 1, "frame": frame(0).hex()})
         for name in (TALLY, IDLE):
             answer = self.api.call("GET", f"/v1/deployments/{name}/counters")
             if answer.status == 200:

@@ -56,6 +56,8 @@ def document_of(name: str, racks: list[str], first_vni: int, demand: list[Note])
 def _tally(name: str, racks: list[str], first_vni: int, depth: int) -> Stream:
     """Its edits change the segment with the register, or that with the counter, or resize the register."""
     document = document_of(name, racks, first_vni, [{"from": 1, "to": 2}])
+    preset = {"register": programs.REGISTER, "index": programs.PRESET_CELL, "value": programs.PRESET_VALUE}
+    document["entries"] = {"register_entries": [preset]}
     frames = [programs.frame(key).hex() for key in range(FLOWS // 2)]
     packets = [{"port": 1, "in": frame, "out_port": 2, "out": frame} for frame in frames]
     vectors = {"packets": packets, "counter_at": programs.COUNT_AT}

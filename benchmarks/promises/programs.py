@@ -1,7 +1,8 @@
 """The check's own program, as BMv2 JSON. It shows in each packet what the packet met.
 
 A chain of steps makes it too deep for one switch. The first table counts each key's packets in a register,
-and the last in a counter. Between them the tables `rows` and `extra` write what their entries say.
+and the last in a counter. Between them the tables `rows`, `ranked` and `extra` write what their entries say.
+Every row of `ranked` matches every packet, with one priority, so the earliest must win.
 """
 
 import struct
@@ -10,9 +11,11 @@ from dataclasses import dataclass
 from .record import Note
 
 REGISTER, COUNTER = "seen", "passed"
+WRITING_TABLES = ("rows", "ranked", "extra")
 CELLS = 256
+PRESET_CELL, PRESET_VALUE = 200, 7777  # No packet writes to it.
 HEADERS_BYTES = 42  # Ethernet, IPv4 and UDP
-FIELDS = struct.Struct("!BBIII")  # key, whether to grow, count, what `rows` says, what `extra` says
+FIELDS = struct.Struct("!BBIIII")  # key, whether to grow, count, and what each of WRITING_TABLES says
 COUNT_AT = HEADERS_BYTES + 2
 GROWTH_BYTES = 50
 SHORTEST_FRAME_BYTES = 96
@@ -30,7 +33,7 @@ class Shape:
     last_size: int = 16
     carried_bits: int = 8
     register_cells: int = CELLS  # With 0 it has neither the register nor the counter.
-    tables: tuple[str, ...] = ()  # Of `rows` and `extra`.
+    tables: tuple[str, ...] = ()  # Of WRITING_TABLES.
     can_grow: bool = False
 
 
@@ -42,21 +45,25 @@ def frame(key: int, *, serial: int = 0, length: int = SHORTEST_FRAME_BYTES, grow
     ethernet = bytes.fromhex("0200000000010200000001100800")
     udp = struct.pack("!IHH", serial, length - 34, 0)
     headers = ethernet + start + checksum.to_bytes(2) + addresses + udp
-    return (headers + FIELDS.pack(key, grows, 0, 0, 0)).ljust(length, b"\0")
+    return (headers + FIELDS.pack(key, grows, 0, 0, 0, 0)).ljust(length, b"\0")
 
 
 def row(table: str, key: int, value: int) -> Note:
-    return {
-        "table": table,
-        "match": {"key": key},
-        "action_name": f"{table}_do",
-        "action_params": {"to": value},
-    }
+    """Return an entry. In `ranked` the key, from 1 to 4, picks one of the bits that no packet has set."""
+    match = {"match": {"key": [0, 8 << key]}, "priority": 1} if table == "ranked" else {"match": {"key": key}}
+    return {"table": table, **match, "action_name": f"{table}_do", "action_params": {"to": value}}
+
+
+def key_of(entry: Note) -> int:
+    matched = entry["match"]["key"]
+    return (matched[1] >> 3).bit_length() - 1 if entry["table"] == "ranked" else matched
 
 
 def program(shape: Shape) -> Note:
     tables, actions = _tables_and_actions(shape)
-    probe = {"headers": HEADERS_BYTES * 8, "key": 8, "grows": 8, "count": 32, "rows": 32, "extra": 32}
+    probe = {"headers": HEADERS_BYTES * 8, "key": 8, "grows": 8, "count": 32} | dict.fromkeys(
+        WRITING_TABLES, 32
+    )
     widths = {
         "standard_metadata": _STANDARD_METADATA,
         "carried": {f"value{step}": shape.carried_bits for step in range(shape.depth + 1)},
@@ -133,6 +140,7 @@ def _tables_and_actions(shape: Shape) -> tuple[list[Note], list[Note]]:
     tables, actions = [], []
     for number, (name, matched, size, bits, primitives) in enumerate(chain):
         action, following = f"{name}_do", chain[number + 1][0] if name != "last" else None
+        kind = "ternary" if name == "ranked" else "exact"
         parameters = [{"name": "to", "bitwidth": bits}]
         actions.append({"name": action, "id": number, "runtime_data": parameters, "primitives": primitives})
         tables.append(
@@ -141,7 +149,7 @@ def _tables_and_actions(shape: Shape) -> tuple[list[Note], list[Note]]:
                 "id": number,
                 "type": "simple",
                 "max_size": size,
-                "key": [{"match_type": "exact", "name": "key", "target": matched["value"], "mask": None}],
+                "key": [{"match_type": kind, "name": "key", "target": matched["value"], "mask": None}],
                 "action_ids": [number],
                 "actions": [action],
                 "next_tables": {action: following},

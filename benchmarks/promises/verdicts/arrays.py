@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from ..programs import PRESET_CELL, PRESET_VALUE
 from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding, Life
@@ -94,6 +95,17 @@ def registers_read_true(seen: Evidence) -> Finding:
                         f"{life.name}: cell {flow} was {cell} on {read['owner']} at {when}, and {shown}"
                     )
                     break
+    return Finding(len(reads), breaches)
+
+
+def presets_hold(seen: Evidence) -> Finding:
+    """A preset cell that no packet writes to keeps its value, whatever is lost."""
+    reads = [read for read in seen.record.notes["register"] if read["owner"]]
+    breaches = [
+        f"{read['name']}: it was {cell} on {read['owner']} at {seen.record.when(read['ended'])}"
+        for read in reads
+        if (cell := int(read["cells"].get(str(PRESET_CELL), 0))) != PRESET_VALUE
+    ]
     return Finding(len(reads), breaches)
 
 

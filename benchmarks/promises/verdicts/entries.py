@@ -4,6 +4,8 @@ import numpy as np
 
 from .evidence import Evidence, Finding, spread
 
+ANSWERED_WITHIN_S = 30  # 10 s for a leader to be back, and 20 s for it to lay routes.
+
 
 def _arrivals(seen: Evidence) -> dict[str, np.ndarray]:
     """For each deployment that is written to, the serials of its packets that arrived."""
@@ -53,3 +55,16 @@ def writes_last(seen: Evidence) -> Finding:
         if not held["are_the_last_written"] or held["revision"] != held["writes"]:
             breaches.append(f"at {seen.record.when(held['at'])} the entries were others: {held}")
     return Finding(len(took_s), breaches, spread(took_s))
+
+
+def writes_end(seen: Evidence) -> Finding:
+    """A write waits only for a leader, and for routes round a host. A fault that lasts does not hold it."""
+    breaches, waits_s = [], []
+    for name in _arrivals(seen):
+        for write in seen.entry_writes(name):
+            waits_s.append(seen.unhindered_s(write["began"], write["ended"], []))
+            if waits_s[-1] > ANSWERED_WITHIN_S:
+                breaches.append(
+                    f"{name}: the write of {seen.record.when(write['began'])} waited {waits_s[-1]:.0f} s"
+                )
+    return Finding(len(waits_s), breaches, f"at most {max(waits_s, default=0):.1f} s")

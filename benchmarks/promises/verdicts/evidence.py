@@ -120,6 +120,18 @@ class Evidence:
             drain["at"] < request["ended"] and request["began"] < drain["until"] + 1 for drain in drains
         )
 
+    def unhindered_s(self, start: float, end: float, holds: list[tuple[float, float]]) -> float:
+        """The length of a span, less the holds and the faults that pass."""
+        passing = (
+            f for f in self.record.notes["fault"] if f["role"] != "drained" and not f.get("is_lasting")
+        )
+        faults = [(fault["at"], fault["until"]) for fault in passing]
+        wait_s, free_from = 0.0, start
+        for hindered_from, hindered_until in sorted([*faults, *holds, (end, end)]):
+            wait_s += max(0, min(hindered_from, end) - free_from)
+            free_from = max(free_from, hindered_until)
+        return wait_s
+
     def holds(self, name: str) -> list[tuple[float, float]]:
         """The spans in which a deployment's rollouts were paused for certain."""
         return [(hold["at"], hold["until"]) for hold in self.record.notes["hold"] if hold["name"] == name]

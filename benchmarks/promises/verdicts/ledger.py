@@ -10,6 +10,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
 from ..ledger import ANSWER_WITHIN_S, TABLES
+from ..programs import WRITING_TABLES
 from ..record import Note
 from .evidence import Evidence, Finding
 
@@ -26,6 +27,11 @@ def _rows(listed: list[list]) -> Rows:
 
 def _shown(rows: Rows) -> Shown:
     return {cell: frozenset([value]) for cell, value in rows.items()}
+
+
+def _ranking(rows: Rows | Shown) -> list[Cell]:
+    """The rows that tie, earliest first. A modify keeps a row's place, as it does in a dictionary."""
+    return [cell for cell in rows if cell[0] == "ranked"]
 
 
 def _fit(rows: Rows, program: str) -> bool:
@@ -56,7 +62,11 @@ class Model:
         flaws = [f"got {step['status']} {step['answer']}"] * (not (may_be_refused or self._may_answer(step)))
         is_done = step["status"] in (200, 201) and step["action"] in ("write", "edit", "undo")
         allowed, read = self._outcomes(step) if is_done else [self.present], _rows(step["read"]["rows"])
-        found = [outcome for outcome in allowed if outcome.rows == read]
+        found = [
+            outcome
+            for outcome in allowed
+            if outcome.rows == read and _ranking(outcome.rows) == _ranking(read)
+        ]
         if not found:
             flaws.append(f"left {read}, and not {allowed[0].rows}")
         self.present = found[0] if len(found) == 1 else Outcome(read, None, None)
@@ -72,6 +82,8 @@ class Model:
         status, rows = step["status"], self.present.rows
         if step["action"] == "repeat":
             return status in (200, 201) and step["answer"] == self.answers[step["key"]]
+        if step["action"] == "look":
+            return step["is_as_submitted"]
         if step["action"] == "write":
             if any((how == "insert") == ((table, key) in rows) for how, table, key, _ in step["changes"]):
                 return status in (REFUSED, WRONG)
@@ -130,7 +142,9 @@ def _after(shown: Shown, changes: list[list]) -> Shown:
     shown = dict(shown)
     for how, table, key, value in changes:
         may_stay_absent = NO_ROW & shown.get((table, key), NO_ROW) if how == "modify" else frozenset()
-        shown[table, key] = NO_ROW if how == "delete" else may_stay_absent | {value}
+        shown[table, key] = may_stay_absent | {value}
+        if how == "delete":
+            del shown[table, key]
     return shown
 
 
@@ -156,20 +170,25 @@ def packets_meet_the_entries(seen: Evidence) -> Finding:
     model, states, steps = Model(), [], seen.record.notes["ledger"]
     for step in steps:
         model.take(step)
-        states.append(list(model.serving.values()))
+        states.append([(shown, number == model.version) for number, shown in model.serving.items()])
     began, arrivals, breaches, cases = [step["began"] for step in steps], _arrivals(seen), [], 0
     for index, step in enumerate(steps):
         for packet in step["packets"]:
             for arrival in (each for each in arrivals[packet["serial"]] if not each["is_icmp"]):
                 cases += 1
-                allowed = [shown for state in states[index : bisect(began, arrival["at"])] for shown in state]
-                if not any(_explains(shown, packet["key"], arrival) for shown in allowed):
-                    met = f"rows {arrival['rows']} and extra {arrival['extra']} for key {packet['key']}"
+                allowed = [each for state in states[index : bisect(began, arrival["at"])] for each in state]
+                if not any(_explains(*each, packet["key"], arrival) for each in allowed):
+                    met = f"{[arrival[table] for table in WRITING_TABLES]} for key {packet['key']}"
                     breaches.append(f"after the {step['action']} at {seen.record.when(step['began'])}: {met}")
     return Finding(cases, breaches)
 
 
-def _explains(shown: Shown, key: int, arrival: Note) -> bool:
+def _explains(shown: Shown, is_latest: bool, key: int, arrival: Note) -> bool:
+    """Nothing says where a row ranks that an insert has replaced, so in an older version any may win."""
+    ranked = [shown[cell] for cell in _ranking(shown)]
+    winners = ranked[:1] if is_latest and ranked else [*ranked, NO_ROW]
+    if not any(arrival["ranked"] in values for values in winners):
+        return False
     return all(arrival[table] in shown.get((table, key), NO_ROW) for table in ("rows", "extra"))
 
 

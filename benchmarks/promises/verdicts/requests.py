@@ -102,13 +102,7 @@ def _unhindered_wait_s(seen: Evidence, life: Life, version: Note) -> float:
     """From its acknowledgement to the last reading in which it was not yet live."""
     number, start = version["answer"]["version"], version["ended"]
     end = max([start, *(row["asked"] for row in life.readings if (row["live_version"] or 0) < number)])
-    passing = (f for f in seen.record.notes["fault"] if f["role"] != "drained" and not f.get("is_lasting"))
-    faults = [(fault["at"], fault["until"]) for fault in passing]
-    wait_s, free_from = 0.0, start
-    for hindered_from, hindered_until in sorted([*faults, *seen.holds(life.name), (end, end)]):
-        wait_s += max(0, min(hindered_from, end) - free_from)
-        free_from = max(free_from, hindered_until)
-    return wait_s
+    return seen.unhindered_s(start, end, seen.holds(life.name))
 
 
 def requests_are_answered(seen: Evidence) -> Finding:
