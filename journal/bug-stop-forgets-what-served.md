@@ -11,6 +11,9 @@ one's release was kept in `interim`, which a pause or an edit clears, and which 
 any other time. It gets routes as soon as it has its copies, stranded flows or not. The status has `serving`, and waits look
 at that too. The migration to schema 4 gives a stopped store its `serving` back.
 
+The simulator's `--stops` then found routes that overloaded a link at the start. So they now wait for a switch that is being
+loaded, and for up to 8 s for one that is late. The room of a way round drained switches is reserved across the stop.
+
 **Test.** `tests/rollout/test_stops.py`, and `test_a_wait_does_not_end_while_a_stop…` in `tests/api/test_client.py`.
 
 **Cost.** A rollout that a stop interrupts holds room for both releases until it ends, as it does with no stop. A restore

@@ -5,6 +5,7 @@ import json
 import shutil
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -47,6 +48,14 @@ def test_a_trace_follows_the_copy_that_is_delivered(rig):
     rig.deploy("flood", rig.vni(), program=json.loads(p4.dump_program(flooding)), entries=groups)
     found = trace(rig, "flood")
     assert (found.out_port, found.drop) == (2, None)
+
+
+def test_a_trace_has_the_switches_clock_by_which_meters_refill(rig):
+    clock = p4.Field(p4.STANDARD_METADATA, "ingress_global_timestamp")
+    stamping = samples.running(p4.Assign(samples.OUT, clock), p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))
+    rig.deploy("stamp", rig.vni(), program=json.loads(p4.dump_program(stamping)), entries=None)
+    before_us, found = time.monotonic_ns() // 1000, trace(rig, "stamp")
+    assert before_us <= int.from_bytes(bytes.fromhex(found.frame)[5:13]) <= time.monotonic_ns() // 1000
 
 
 def test_a_trace_ends_as_the_real_packet_does(rig):

@@ -6,6 +6,7 @@ from tasuki.control import ledger
 from tasuki.errors import InputError, UnavailableError
 from tasuki.rollout import intent, maintenance_progress, reconciler, restoring, stopping, waiting_for
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_full_links import with_a_thin_detour
 
 
 def stop(world: Scenario) -> None:
@@ -125,6 +126,18 @@ def test_a_drain_that_is_asked_for_during_a_stop_cuts_no_rack_off():
     world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=False)
     start(world)
     world.wait(15)
+    assert version_met(world, "a") == 1
+
+
+def test_a_start_waits_for_a_late_switch_before_it_overloads_the_way_round():
+    world = with_a_thin_detour()
+    stop(world)
+    world.out_of_reach.add("m")
+    world.wait(2)
+    start(world)
+    world.wait(2)
+    world.out_of_reach.clear()
+    world.settle()  # The links of each stored state have been checked.
     assert version_met(world, "a") == 1
 
 

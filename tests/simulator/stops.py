@@ -30,7 +30,7 @@ class StoppingWorld(World):
 
     def __init__(self, seed: int, *args, **options) -> None:
         self._has_restores = seed % 3 == 0
-        self._is_stopping = False
+        self._is_stopping = self._has_missed_nodes = False
         self._starting: set[str] = set()
         self._served: dict[str, int] = {}
         super().__init__(seed, *args, **options)
@@ -73,6 +73,8 @@ class StoppingWorld(World):
 
     def _await_stop(self, asked: Leader | None, answers: list[object]) -> None:
         if answers and not isinstance(answers[0], Exception):
+            # To restart a node that the stop could not hear is to crash it.
+            self._has_missed_nodes = bool(answers[0] or asked.situation(self.now_s).observed.down)
             self.after(self.rng.uniform(0, 2), self.rng.choice([self._start, self._restart_all]))
         elif answers and not isinstance(answers[0], UnavailableError):
             raise answers[0]
@@ -83,6 +85,8 @@ class StoppingWorld(World):
 
     def _restart_all(self) -> None:
         self.note("! every node restarts")
+        if self._has_missed_nodes:
+            self.nodes_failed = self.endpoints_died = True
         for name in list(self.wiring.processes):
             self.wiring.kill(name)
             self.wiring.start(name)

@@ -10,9 +10,11 @@ from dataclasses import replace
 from tasuki.fabric import Fabric, Reason
 from tasuki.place import Network, gate
 from tasuki.rollout import accounts
+from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.room import occupancy
+from tasuki.rollout.routes import keep_room_of_detour
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Event, Generations, Nodes, Release, State
 from tasuki.rollout.stopping import without_routes
@@ -27,6 +29,9 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
         if generation.lost:
             add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
     _book_unsaved_registers(state, fabric, now_s)
+    for current in filter(None, map(saved.current, saved.deployments)):
+        keep_room_of_detour(state, current)
+    forget_lost_detours(state, fabric)
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for deployment in saved.deployments.values():
         state.deployments[deployment.id] = without_routes(deployment)

@@ -377,10 +377,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
     elif situation.state.lacks_routes(deployment):
-        # Any path is better than none. But it waits for the switches that are only being loaded.
-        flaws = harm(NO_ROUTES, proposal.routing)
-        if flaws and not proposal.missing.isdisjoint(situation.reprogramming()):
-            obstacles = flaws
+        if reasons := _passing_flaws(situation, proposal):
+            obstacles = reasons
         else:
             install(situation.state, proposal)
     elif current and (reasons := needless_harm(situation, current, proposal)):
@@ -389,7 +387,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         obstacles = (Reason("rollout", "The routes that were rehearsed for it cannot be laid."),)
     elif need is not Need.FLIP or not obstacles:
         if current and need is Need.REPAIR:
-            _keep_room_of_detour(situation.state, current)
+            keep_room_of_detour(situation.state, current)
         install(situation.state, proposal)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
@@ -404,6 +402,21 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
 
 
+def _passing_flaws(situation: Situation, proposal: Generation) -> tuple[Reason, ...]:
+    """List why the first routes after a stop should wait. Otherwise any path is better than none.
+
+    They wait for switches that are only being loaded. Routes that would overload a link, at the cost of
+    others, also wait for switches that are late, until those count as lost.
+    """
+    flaws = harm(NO_ROUTES, proposal.routing)
+    loading = filter(situation.up, situation.switches_in(AdminState.REPROGRAMMING))
+    if flaws and not proposal.missing.isdisjoint(situation.reprogramming().union(loading)):
+        return flaws
+    down = situation.observed.down.keys() & situation.fabric.switches.keys()
+    late = (down & proposal.missing) - situation.switches_to_avoid()
+    return worsened_links(NO_ROUTES, proposal.routing) if late else ()
+
+
 def _holds_unscheduled_room(situation: Situation, proposal: Generation) -> bool:
     release = situation.state.release(proposal.release)
     return release is not None and schedule.holds_unscheduled_room(
@@ -411,8 +424,8 @@ def _holds_unscheduled_room(situation: Situation, proposal: Generation) -> bool:
     )
 
 
-def _keep_room_of_detour(state: State, current: Generation) -> None:
-    """Reserve a way round drained switches that a repair is about to leave. It may be the only one."""
+def keep_room_of_detour(state: State, current: Generation) -> None:
+    """Reserve a way round drained switches that a repair or a stop will end. It may be the only one."""
     release, drained = state.release(current.release), state.under_maintenance()
     is_lasting = bool(current.missing) and current.missing <= drained and not harm(NO_ROUTES, current.routing)
     if release and is_lasting and not release.detour_routes and not drained.isdisjoint(release.carrying):

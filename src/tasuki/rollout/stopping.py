@@ -19,7 +19,7 @@ from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, custody, generations, losses
 from tasuki.rollout.counters import counting_copies
 from tasuki.rollout.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
-from tasuki.rollout.routes import NO_ROUTES
+from tasuki.rollout.routes import NO_ROUTES, keep_room_of_detour
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
 
@@ -161,6 +161,7 @@ def _end_all_routes(given: Situation, author: str) -> State:
             del state.generations[pending.number]
         current = state.current(deployment.id)
         if current and current.release is not None:
+            keep_room_of_detour(state, current)
             number = state.next_serial()
             state.generations[number] = Generation(
                 number, deployment.id, None, NO_ROUTES, {}, (), frozenset(), situation.now_s, Stage.COMMITTED

@@ -91,11 +91,13 @@ class Narrator:
         )
 
 
-def copies_of(interpreter: p4.Interpreter, port: int, frame: bytes, max_passes: int) -> Iterator[Passes]:
+def copies_of(
+    interpreter: p4.Interpreter, port: int, frame: bytes, max_passes: int, now_us: int = 0
+) -> Iterator[Passes]:
     """Yield a packet's copies in the order in which a switch makes them. Most packets are their only one."""
-    for outcome in interpreter.process_copies(port, frame, trace=True):
+    for outcome in interpreter.process_copies(port, frame, now_us=now_us, trace=True):
         if outcome.port == p4.PASS_PORT and max_passes > 1:
-            for later in copies_of(interpreter, p4.PASS_PORT, outcome.frame, max_passes - 1):
+            for later in copies_of(interpreter, p4.PASS_PORT, outcome.frame, max_passes - 1, now_us):
                 yield outcome, *later
         else:
             yield (outcome,)

@@ -4,6 +4,7 @@ The segments give the route, the carried values and the verdict. `narration` giv
 """
 
 import copy
+import time
 from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -59,6 +60,8 @@ class Snapshot:
     registers: dict[str, dict[int, int]]
     down: frozenset[str]
     tenant_mtu_bytes: int
+    now_us: int = 0
+    """By the clock that this machine's switches use, so that a meter's bucket has refilled as theirs has."""
 
 
 async def trace(
@@ -104,6 +107,7 @@ async def snapshot_of(leader: Leader, situation: Situation, deployment: Deployme
         registers,
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
+        time.monotonic_ns() // 1000,
     )
 
 
@@ -119,7 +123,8 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
     if not switches:
         return route
     source = _interpreter(narrator.program, snapshot, p4.State(copy.deepcopy(snapshot.registers)))
-    copies = list(islice(copies_of(source, port, frame, most_passes(snapshot.generation)), MOST_COPIES))
+    made = copies_of(source, port, frame, most_passes(snapshot.generation), snapshot.now_us)
+    copies = list(islice(made, MOST_COPIES))
     return _narrated(route, narrator, copies, switches)
 
 
@@ -187,7 +192,8 @@ class _Walker:
             case Ingress(shares=shares):
                 yield from self._leave(at, bisect_right(share_bounds(shares), flow_hash(frame)), frame, hops)
             case Run() as run:
-                for outcome in self._segments[run.segment].process_copies(run.in_port, frame):
+                segment = self._segments[run.segment]
+                for outcome in segment.process_copies(run.in_port, frame, now_us=self._snapshot.now_us):
                     hops = (*before, self._after_segment(hop, run.segment, outcome))
                     yield from self._leave(at, outcome.port, outcome.frame, hops)
             case _:

@@ -47,10 +47,10 @@ def _update(situation: Situation, *, revise: bool = False, **changes: Any) -> No
     revision = serial if revise else topology.revision
     situation.state.set_topology(replace(topology, revision=revision, edition=serial, **changes))
     if revise:
-        _forget_lost_detours(situation.state, topology_of(situation).planned())
+        forget_lost_detours(situation.state, topology_of(situation).planned())
 
 
-def _forget_lost_detours(state: State, fabric: Fabric) -> None:
+def forget_lost_detours(state: State, fabric: Fabric) -> None:
     """Give up the ways round drained switches that the next fabric has no links for. Others are found."""
     given_up = fabric.drained_links | fabric.slowed_links
     for release in list(state.releases.values()):
