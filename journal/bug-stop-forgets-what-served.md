@@ -13,6 +13,8 @@ at that too. The migration to schema 4 gives a stopped store its `serving` back.
 
 The simulator's `--stops` then found routes that overloaded a link at the start. So they now wait for a switch that is being
 loaded, and for up to 8 s for one that is late. The room of a way round drained switches is reserved across the stop.
+At first they also waited, if any flow was stranded, until no switch at all was being loaded. The promise check then saw a deployment with
+a drained rack stay dark for 14 s beside others' edits. Stranded flows now make it wait for one wave of its own switches at most.
 
 **Test.** `tests/rollout/test_stops.py`, and `test_a_wait_does_not_end_while_a_stop…` in `tests/api/test_client.py`.
 

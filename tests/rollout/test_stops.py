@@ -141,6 +141,27 @@ def test_a_start_waits_for_a_late_switch_before_it_overloads_the_way_round():
     assert version_met(world, "a") == 1
 
 
+@pytest.mark.parametrize("is_its_own", [False, True])
+def test_a_switch_that_takes_long_to_load_does_not_keep_flows_with_a_path_from_starting(is_its_own):
+    world = Scenario()
+    world.deploy("a", "x", racks=(0, -1, 1))
+    leaves = world.fabric.endpoints[sorted(world.fabric.endpoints)[1]].switches
+    world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=True)
+    request = world.leader.state.maintenance["m"]
+    world.until(lambda: maintenance_progress(world.situation, request).state == "ready")
+    stop(world)
+    release = world.leader.state.target(world.deployment("a"))
+    others = world.fabric.switches.keys() - release.switches - set(leaves)
+    slow = min(others & release.carrying if is_its_own else others - release.carrying)
+    build = world.build("b", "x", copies=1)
+    world.acknowledge("b", build, world.propose("b", build, frozenset(world.fabric.switches) - {slow}))
+    restart_all(world)
+    world.until(lambda: world.wiring.processes[slow].loading)
+    world.wiring.processes[slow].loading += 60  # It stands for wave after wave of others' edits.
+    world.wait(8 if is_its_own else 2)
+    assert version_met(world, "a") == 1
+
+
 def test_a_restore_loads_a_racks_only_switch_again():
     world = Scenario(small_clos(planes=1))
     world.deploy("a", "vwxyz", copies=1, blocks=8)

@@ -357,6 +357,8 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
 def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
     """Say whether anything has changed since routes were last sought for a deployment in vain."""
     earlier = situation.memory.routes.get(deployment.id)
+    if earlier and situation.state.lacks_routes(deployment) and situation.now_s > earlier.last_s + 1:
+        return True  # What it waits for runs out with time alone.
     return earlier is None or earlier.facts != _facts(situation, deployment)
 
 
@@ -408,13 +410,31 @@ def _passing_flaws(situation: Situation, proposal: Generation) -> tuple[Reason, 
     They wait for switches that are only being loaded. Routes that would overload a link, at the cost of
     others, also wait for switches that are late, until those count as lost.
     """
-    flaws = harm(NO_ROUTES, proposal.routing)
-    loading = filter(situation.up, situation.switches_in(AdminState.REPROGRAMMING))
-    if flaws and not proposal.missing.isdisjoint(situation.reprogramming().union(loading)):
-        return flaws
+    overloads = worsened_links(NO_ROUTES, proposal.routing)
     down = situation.observed.down.keys() & situation.fabric.switches.keys()
-    late = (down & proposal.missing) - situation.switches_to_avoid()
-    return worsened_links(NO_ROUTES, proposal.routing) if late else ()
+    is_late = not (down & proposal.missing) <= situation.switches_to_avoid()
+    if overloads and (is_late or not proposal.missing.isdisjoint(_being_loaded(situation))):
+        return overloads
+    return proposal.routing.stranded if _awaits_own_switches(situation, proposal) else ()
+
+
+def _being_loaded(situation: Situation) -> frozenset[str]:
+    """Return the switches that are away for a moment, even those whose drain has been asked for since."""
+    loading = filter(situation.up, situation.switches_in(AdminState.REPROGRAMMING))
+    return situation.reprogramming().union(loading)
+
+
+def _awaits_own_switches(situation: Situation, proposal: Generation) -> bool:
+    """Say whether switches of its own paths are being loaded. It waits for one wave, and no more."""
+    release, earlier = (
+        situation.state.release(proposal.release),
+        situation.memory.routes.get(proposal.deployment),
+    )
+    waited_s = situation.now_s - earlier.first_s if earlier else 0.0
+    for switch in _being_loaded(situation) & release.carrying if release else ():
+        if waited_s < 1 + situation.fabric.switches[switch].model.reprogram_ms / 1000:
+            return True
+    return False
 
 
 def _holds_unscheduled_room(situation: Situation, proposal: Generation) -> bool:
