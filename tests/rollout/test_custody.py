@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.forwarding import Export, Forward, Phase
+from tasuki.forwarding import Export, Phase
 from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import fail
@@ -106,8 +106,8 @@ def test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogramme
 def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():
     cluster = counting_cluster()
     for switch in holders(cluster):
-        cluster.fail_node(switch, "isolate", 12)
-    cluster.wait(14)
+        cluster.fail_node(switch, "isolate", 30)
+    cluster.wait(32)
     expect_counting_to_go_on(cluster)
 
 
@@ -130,8 +130,14 @@ def move_until_ready(cluster: Scenario) -> set[str]:
     build = cluster.build("a", "Y")
     cluster.promises.propose(build)
     cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(before)))
-    cluster.until(lambda: cluster.leader.state.pending("a"))
-    pending = cluster.leader.state.pending("a")
+
+    def the_flip():
+        pending = cluster.leader.state.pending("a")
+        return pending if pending and pending.release == cluster.deployment("a").target else None
+
+    cluster.until(the_flip)
+    pending = the_flip()
+    assert set(pending.routing.holders[REGISTER]).isdisjoint(before)
     with cluster.stalled():
         cluster.until(
             lambda: all(
@@ -143,11 +149,10 @@ def move_until_ready(cluster: Scenario) -> set[str]:
     for node in before:
         for entry in pending.routing.entries[node]:
             if isinstance(entry.action, Export):
-                hop = entry.groups[0][0]
-                if isinstance(pending.routing.entries[hop.node][hop.entry].action, Forward):
-                    between.add(hop.node)
+                between.add(entry.groups[0][0].node)
+    between -= {*before, *pending.routing.holders[REGISTER]}
     assert between
-    return between - {*before, *pending.routing.holders[REGISTER]}
+    return between
 
 
 @pytest.mark.parametrize("has_traffic", [True, False])
@@ -157,7 +162,7 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     between = move_until_ready(cluster)
     fail(cluster, between, "pause")
     cluster.tick(lambda: None)
-    assert not cluster.leader.state.pending("a")
+    assert cluster.deployment("a").serving == cluster.deployment("a").target
     if not has_leader:
         cluster.leader, cluster.has_election = None, False
     cluster.wait(3) if has_traffic else rest(cluster, 3)
