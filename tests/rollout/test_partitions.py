@@ -185,3 +185,23 @@ def test_a_link_that_is_cut_off_with_its_traffic_is_not_drained():
     assert (progress(cluster).state, progress(cluster).drained_links) == ("blocked", ())
     heal(cluster)
     cluster.until(lambda: progress(cluster).state == "ready")
+
+
+def test_a_new_leader_passes_on_no_sweep_that_the_last_had_ordered():
+    cluster, nodes = cluster_with_silent_uplinks(0)
+    machine = cluster.wiring.processes[RACKS[0]].machine
+
+    def await_a_sweep() -> None:
+        last = cluster.leader.state.node(RACKS[0]).sweeps
+        cluster.until(lambda: cluster.leader.state.node(RACKS[0]).sweeps not in (last, {}))
+
+    await_a_sweep()
+    await_a_sweep()
+    cluster.wait(0.7)
+    cluster.out_of_reach.add(RACKS[0])
+    await_a_sweep()
+    dropped = machine.counts()["a"]["no_path"]
+    wake_with_no_leader(cluster, nodes, sending_s=1)
+    cluster.out_of_reach.clear()
+    elect_and_check_accounts(cluster)
+    assert machine.counts()["a"]["no_path"] == dropped

@@ -371,7 +371,9 @@ def sweep(situation: Situation) -> None:
         is_urgent = every_s < situation.policy.sweep_every_s and not is_begun
         if is_urgent or situation.now_s >= swept_s[node, deployment] + every_s:
             swept_s[node, deployment], sweeps[node][deployment] = situation.now_s, state.next_serial()
-        elif deployment in state.node(node).sweeps:
+        elif (
+            is_begun
+        ):  # An earlier leader's order may never have arrived, and its packets have a path by now.
             sweeps[node][deployment] = state.node(node).sweeps[deployment]
     for node in sorted({node for node, _ in (*earlier_s, *swept_s)}):
         if sweeps[node] != state.node(node).sweeps:
