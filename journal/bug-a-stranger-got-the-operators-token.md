@@ -13,7 +13,5 @@ anything (`wire/peers.py`). A challenge was not used, since an impostor could pa
 
 **Test.** `tests/cluster/test_impostors.py`.
 
-**Still open** is only what the cost's last sentence says, which a test there shows.
-
 **Cost.** A tenant who is another user of the machine than the cluster's, and has no `--state`, must name that user with
 `--api-user`, unless it is root. Programs other than ours are not protected while the whole cluster is stopped.
