@@ -4,15 +4,16 @@ import math
 import sys
 from array import array
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from tasuki.emulator.engine import NativeLoop
-from tasuki.forwarding import Batch, NodeMachine, Outbox
+from tasuki.forwarding import Batch, Deliver, Forward, NodeMachine, Outbox
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Share
 from tasuki.forwarding.messages import Bind, Close, Unbind, Writes
 from tasuki.forwarding.packets import EXCESS, origin, record, split_records
-from tests.support.graphs import VNI, square, stateless
+from tests.support.graphs import VNI, Graph, square, stateless
 from tests.support.network import DictCells, datagram, frame
 
 SMALL, LARGE = 1, 2
@@ -92,6 +93,24 @@ def endpoint(routes, **options):
 def marks_sent_to(machine, neighbour):
     batches = [item for item in machine.take(neighbour, math.inf) if isinstance(item, Batch)]
     return [tag & EXCESS for batch in batches for tag, _ in split_records(batch.records)]
+
+
+def test_a_switch_shares_a_link_by_what_its_routes_reserve():
+    machine = NodeMachine("b", square(mbps=100), segments=None, new_cells=DictCells)
+    for generation, mbps in [(SMALL, 80), (LARGE, 10)]:
+        graph = Graph(generation)
+        out = graph.add("d", Forward(), {0: (graph.add("east", Deliver(2)),)})
+        graph.add("a", Forward(), {0: (graph.add("b", Forward(), {0: (out,)}),)})
+        machine.install(
+            replace(graph.routes()["b"], deployment=str(generation), reserved_mbps={"d": (mbps, 0)})
+        )
+        for neighbour in "ad":
+            machine.receive(neighbour, Bind(generation))
+        machine.commit(str(generation), (generation,))
+        machine.receive_packets("a", record(100 * generation, bytes(1000)) * 2000)
+    machine.advance()
+    sizes = bytes_by_tag(item for item in machine.take("d", 1_000_000) if isinstance(item, Batch))
+    assert sizes[100 * SMALL] > 0.78 * sizes.total()
 
 
 def test_excess_keeps_its_mark_on_a_backup():

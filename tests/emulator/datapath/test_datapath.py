@@ -272,7 +272,7 @@ def unread_bytes(bench):
 
 
 def slow_runner():
-    """Takes about a tenth of a millisecond for a frame of 1,400 bytes."""
+    """Takes some tenths of a millisecond for a frame of 1,400 bytes."""
     hashing = p4.Calculation("crc32", (), with_payload=True)
     steps = [
         *[p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 100,
@@ -286,10 +286,11 @@ def test_excess_gets_no_more_time_until_a_link_that_is_behind_has_been_caught_up
     bench = new_bench()
     bench.far_ends[IN].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
     bench.loop.set_rule(TAG, Rule(frozenset({IN}), {}, slow_runner()))
-    one_read, counts = packets(samples.frame(rest=bytes(1400)), tag=TAG | EXCESS) * 200, Counter()
+    mixture = packets(samples.frame(rest=bytes(1400)), tag=TAG | EXCESS) + packets(*[bytes(1400)] * 30, tag=9)
+    counts = Counter()
     for _ in range(2000):
         while unread_bytes(bench) < 256 << 10:
-            bench.far_ends[IN].sendall(one_read[: len(one_read) // 10])
+            bench.far_ends[IN].sendall(mixture)
         bench.datapath.poll()
         bench.loop.take()
         counts += counts_of(bench.loop)
