@@ -156,3 +156,25 @@ def test_a_dry_run_foretells_whether_a_move_can_be_rolled_out(more_links, expect
     cluster.settle()
     foretold = cluster.answer(cluster.leader.ask(reconciler.DryRunDrain("m", ("n",), allow_drops=False)))
     assert foretold.drained == drain(cluster, "n").drained == expected
+
+
+@pytest.mark.parametrize("allow_drops", [False, True])
+def test_a_move_that_cannot_flip_beside_a_silent_rack_holds_up_no_drain_and_no_edit(allow_drops):
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.out_of_reach.add(min(cluster.fabric.endpoints))
+    cluster.wait(3)
+    ask_for(cluster, "m", hosts_of(cluster.situation, cluster.deployment("a"))[:1], allow_drops=allow_drops)
+    cluster.until(lambda: progress_of(cluster, "m").state != "draining", within_s=60)
+    assert cluster.submit("a", "x", entries="new") is None
+    cluster.out_of_reach.clear()
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")
+
+
+def test_a_drain_ends_though_it_leaves_the_new_owner_of_a_register_with_no_traffic():
+    cluster = Scenario(fabric("hg9 gt9", "hg", only_rack="h"))
+    build = cluster.build("a", "X")
+    cluster.acknowledge("a", build, cluster.propose("a", build))
+    cluster.settle()
+    assert drain(cluster, "h", allow_drops=True).state == "ready"

@@ -129,10 +129,13 @@ def test_the_schedule_allows_for_a_later_version_that_was_stored_first():
     cluster.expect_nothing_lost()
 
 
-def test_the_writes_of_registers_keep_to_the_links_that_were_reserved_for_them():
+@pytest.mark.parametrize(("segments", "copies", "passes"), [("X", 2, 1), ("xy", 1, 2)])
+def test_writes_and_further_passes_keep_to_the_links_that_were_reserved_for_them(segments, copies, passes):
     """The short way from h to g was full when a was placed. Another's detour may count on it since."""
     cluster = Scenario(fabric("hg9 ht9 tg9", "hg", only_rack="hg"))
-    build = cluster.build("a", "X")
+    cluster.send_packets = lambda: None
+    build = cluster.build("a", segments, copies=copies, blocks=9)
+    build = replace(build, chain=replace(build.chain, passes=passes))
     job = place_job(cluster.situation, "a", build.chain, None)
     full = job.occupancy.plus(Occupancy(load={("h", "g"): 9, ("g", "h"): 9}))
     placement = replace(job, occupancy=full).run(cluster.network)

@@ -2,7 +2,7 @@
 
 The usual storm heals every fault and keeps the facts changing, and either gets a leader out of a wait that it
 should never have been in. Here one thing is done at a time, and the fabric must come to rest after each.
-Requests are repeated and overlap, route entries may be few, nodes stay dead, jobs fail or take very long, a
+Requests are repeated and overlap, route entries may be few, nodes stay dead or silent, jobs fail or hang, a
 new leader's clock may be far behind, and the planner may have no luck in any search for a detour.
 """
 
@@ -95,7 +95,7 @@ class PatientWorld(World):
             self._pause_or_resume: 2,
             self._lose_jobs: 1,
             self._set_the_clock_back: 1,
-            self._lose_a_node: self._may_lose_nodes,
+            self._lose_a_node: 2 * self._may_lose_nodes,
         }
         for _ in range(OPERATIONS):
             [operation] = self.rng.choices(list(operations), list(operations.values()))
@@ -104,9 +104,7 @@ class PatientWorld(World):
             self.tick(self.send_packets)
             self.come_to_rest()
 
-        for node in sorted(self._dead):
-            self.wiring.start(node)
-        self._dead.clear()
+        self._bring_all_back()
         for deployment in [each for each in self.leader.state.deployments.values() if each.paused]:
             self.change(intent.pause, deployment.name, "tenant", paused=False)
         for name in list(self.leader.state.maintenance):
@@ -172,9 +170,31 @@ class PatientWorld(World):
 
     def _lose_a_node(self) -> None:
         node = self.rng.choice(sorted(self.wiring.processes))
-        self.note(f"! kill {node} for good")
+        kind = self.rng.choice(("kill", "pause", "lose touch with"))
+        self.note(f"! {kind} {node} for good")
         self.nodes_failed = True
-        self.endpoints_died |= node in self.fabric.endpoints
-        self.promises.taken_for_dead.add(node)
-        self.wiring.kill(node)
         self._dead.add(node)
+        if kind == "kill":
+            self.endpoints_died |= node in self.fabric.endpoints
+            self.promises.taken_for_dead.add(node)
+            self.wiring.kill(node)
+        elif kind == "pause":
+            self.wiring.processes[node].paused = True
+        else:
+            self.out_of_reach.add(node)
+
+    def _bring_all_back(self) -> None:
+        for node in sorted(self._dead):
+            if process := self.wiring.processes.get(node):
+                process.paused = False
+            else:
+                self.wiring.start(node)
+        self.out_of_reach.clear()
+        self._dead.clear()
+
+    def _in_motion(self) -> object:
+        """Packets may wait for good on the links of a node that is paused."""
+        motion = super()._in_motion()
+        if motion == "links to empty" and self._dead:
+            return not self.leader.reconciler.is_idle and "requests and moves to end"
+        return motion
