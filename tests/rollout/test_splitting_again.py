@@ -5,9 +5,11 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import Refusal
-from tasuki.rollout import Compiled, intent
+from tasuki.rollout import Compiled, CompileJob, intent
+from tests.rollout.test_drains_end import ask_for, progress_of
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_making_room import SPINES, FewLarge
+from tests.rollout.test_slow_workers import SlowJobs
 
 
 def with_halves_that_add(metadata_bytes: int) -> FewLarge:
@@ -59,3 +61,14 @@ class AnyOf:
         return other in self._builds
 
     __hash__ = None
+
+
+def test_a_drain_is_decided_while_the_search_for_another_split_goes_on():
+    cluster = with_halves_that_add(4)
+    cluster.send_packets = lambda: None
+    cluster.promises.stored["a"][1] = AnyOf(cluster.release("a").build, cluster.other_split)
+    slow = SlowJobs(cluster, lambda job: isinstance(job, CompileJob))
+    ask_for(cluster, "m", sorted(SPINES))
+    cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=40)
+    slow.finish()
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")

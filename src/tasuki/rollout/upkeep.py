@@ -3,6 +3,7 @@
 Each is a new release of the version that is there, and is placed and rehearsed just as an edit is.
 """
 
+import contextlib
 from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterator
 from dataclasses import dataclass, replace
@@ -37,6 +38,15 @@ class _Failures:
         return not 0 <= situation.now_s - self.last_s < wait_s
 
 
+@dataclass(frozen=True, slots=True)
+class _Insisting:
+    """A release that met a `refusal` at `since_s`, and for which room or another split is being sought."""
+
+    release: Release
+    refusal: Refusal
+    since_s: float
+
+
 _WHY_IT_MOVES = "It moves off switches or links that are dead, blocked, retired or under maintenance."
 
 
@@ -51,6 +61,7 @@ class Upkeep:
         self._most_searches = max(1, splitters // _SPLITTERS_FOR_A_SEARCH)
         self._moving: set[str] = set()
         self._improving: set[str] = set()
+        self._insisting: dict[str, _Insisting] = {}
         self._demands: Hashable = None
         self._moves_made: Counter[str] = Counter()
         self._searches = Searches(now().now_s, now().policy)
@@ -66,6 +77,11 @@ class Upkeep:
             if name not in self._moving and _may_try_moving(situation, name, move):
                 self._moving.add(name)
                 yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
+        for name, search in list(self._insisting.items()):
+            if situation.now_s > search.since_s + situation.policy.stalled_after_s:
+                # The search goes on, and may take minutes. Drains are decided without it meanwhile.
+                del self._insisting[name]
+                yield _report_stuck(search.release, search.refusal)
         if found := self._next_outdated(situation):
             deployment, release = found
             self._improving.add(deployment.id)
@@ -85,11 +101,12 @@ class Upkeep:
         situation = self._now()
         setbacks = situation.memory.moves
         # It counts as failed until it has succeeded, so that an error is not repeated at once.
+        is_first_try = deployment.id not in setbacks
         setback = situation.setback(setbacks.get(deployment.id), _facts(situation, move), ())
         setbacks[deployment.id] = setback
         stuck_on = _stuck_if_it_fails(situation.state, deployment, move)
         try:
-            outcome = yield from self._try_moving(deployment, move)
+            outcome = yield from self._try_moving(deployment, move, is_first_try=is_first_try)
         except ConflictError:
             raise
         except Exception as error:
@@ -97,15 +114,17 @@ class Upkeep:
             setbacks[deployment.id] = replace(setback, facts=None)
             may_pass = isinstance(error, UnavailableError)
             if not may_pass or self._now().now_s > setback.first_s + situation.policy.stalled_after_s:
-                yield from commit(partial(intent.note_stuck, old=stuck_on, refusal=_refusal_for(error)))
+                yield from _report_stuck(stuck_on, _refusal_for(error))
             raise
         if isinstance(outcome, Refusal):
-            yield from commit(partial(intent.note_stuck, old=stuck_on, refusal=outcome))
+            yield from _report_stuck(stuck_on, outcome)
         else:
             setbacks.pop(deployment.id, None)
             self._moves_made[deployment.id] += 1
 
-    def _try_moving(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal]:
+    def _try_moving(
+        self, deployment: Deployment, move: Move, *, is_first_try: bool
+    ) -> Procedure[State | Refusal]:
         """Place a release again. If it fits nowhere, others move or it is split again, but not each time.
 
         If a target cannot move at all, the version that serves still may.
@@ -113,15 +132,10 @@ class Upkeep:
         if self._has_moved_enough(self._now(), deployment):
             message = "It has been placed again several times, and each rollout was obstructed."
             return Refusal((Reason("rollout", message),))
-        old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
-        outcome = yield from fit(Compiled(old.build, {}))
-        may_insist = not (deployment.is_stuck_on(old) or move.successor)
-        if isinstance(outcome, Refusal) and may_insist and lacks_room(outcome):
-            outcome = (yield from self._make_room(deployment, old, _WHY_IT_MOVES)) or outcome
+        outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, Compiled(move.old.build, {}))
+        may_insist = not move.successor and (is_first_try or not deployment.is_stuck_on(move.old))
         if isinstance(outcome, Refusal) and may_insist:
-            outcome = yield from self._admission.first_split_that_fits(
-                subject_of(self._now().state, deployment, old), fit
-            )
+            outcome = yield from self._insist(deployment, move, outcome)
 
         latest = self._now().state.deployments.get(deployment.id)
         ahead = _move_ahead_of_target(self._now(), latest) if latest and not move.successor else None
@@ -131,6 +145,20 @@ class Upkeep:
             )
             return moved if isinstance(moved, State) else outcome
         return outcome
+
+    def _insist(self, deployment: Deployment, move: Move, refusal: Refusal) -> Procedure[State | Refusal]:
+        """Have others moved for a release that fits nowhere, or else split it again."""
+        old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
+        self._insisting[deployment.id] = _Insisting(old, refusal, self._now().now_s)
+        try:
+            if lacks_room(refusal) and (
+                state := (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
+            ):
+                return state
+            subject = subject_of(self._now().state, deployment, old)
+            return (yield from self._admission.first_split_that_fits(subject, fit))
+        finally:
+            self._insisting.pop(deployment.id, None)
 
     def _make_room(self, deployment: Deployment, old: Release, why: str) -> Procedure[State | None]:
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
@@ -261,6 +289,11 @@ def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedur
         pass
     finally:
         marks.discard(deployment)
+
+
+def _report_stuck(release: Release, refusal: Refusal) -> Procedure[None]:
+    with contextlib.suppress(UnavailableError):  # Nothing may change while the store is behind.
+        yield from commit(partial(intent.note_stuck, old=release, refusal=refusal))
 
 
 def _refusal_for(error: Exception) -> Refusal:
