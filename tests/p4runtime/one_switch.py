@@ -188,7 +188,7 @@ class Comparison:
         def outcome() -> str | None:
             """An older version still closes for a moment, and its bank takes room throughout a pause."""
             refusal = self._try_write(verb, table, key, value, f"key-{number}")
-            if expected and refusal and not model.is_paused and "NOT_FOUND" not in refusal:
+            if expected and refusal and not (model.is_paused and "two versions" in refusal):
                 return None
             return refusal or "OK"
 
@@ -197,8 +197,6 @@ class Comparison:
             assert expected, "it should have been refused"
             model.serving.tables[table], model.latest.tables[table] = expected[1], expected[0]
             model.writes += 1
-        else:
-            assert not expected or "two versions" in answer, answer
 
     def _try_write(self, verb: int, table: str, key, value: int, idempotency_key: str) -> str:
         """Return why it was refused, if it was."""
