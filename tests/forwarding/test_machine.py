@@ -7,12 +7,23 @@ from collections import defaultdict
 import pytest
 
 from tasuki.errors import InputError
-from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, UNRUN, Deliver, Forward, Ingress, Phase, Resume, Run
+from tasuki.forwarding import (
+    NO_DEPLOYMENT,
+    TICK_S,
+    UNRUN,
+    Deliver,
+    Forward,
+    Ingress,
+    Page,
+    Phase,
+    Resume,
+    Run,
+)
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.messages import Close
 from tasuki.forwarding.packets import PIECE_BYTES, record
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless
-from tests.support.network import Network, Step, datagram, frame
+from tests.support.network import DictCells, Network, Step, datagram, frame
 
 SEEDS = range(40)
 
@@ -376,3 +387,16 @@ def test_no_write_is_lost_when_the_owner_is_only_paused():
     scene.traffic(10)
     scene.run()
     assert scene.counts_are_exact()
+
+
+@pytest.mark.parametrize(("replaced", "expected"), [({COUNT.id}, 100), ((), 10)])
+def test_saved_cells_replace_what_a_switch_still_has_only_if_no_holder_is_left(replaced, expected):
+    scene, second = Scene(stateful(1, "b")), stateful(2, "b")
+    scene.traffic(10)
+    scene.run()
+    saved = DictCells(COUNT.width_bits, COUNT.size)
+    saved.values = {0: 100}
+    scene.nodes["b"].restore_cells(COUNT, 2, Page(0, 0, saved.snapshot()))
+    second["b"] = dataclasses.replace(second["b"], obsolete_registers=frozenset(replaced))
+    scene.prepare(second)
+    assert sum(scene.nodes["b"].cells(COUNT.id).values.values()) == expected

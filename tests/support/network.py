@@ -56,6 +56,9 @@ class DictCells:
         self._changed.add(index)
         return self.values[index]
 
+    def restore(self, page):
+        self.apply(page.packed)
+
     def snapshot(self):
         return _encode(self.values)
 

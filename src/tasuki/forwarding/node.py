@@ -82,6 +82,8 @@ class NodeRoutes:
     waits: tuple[tuple[int, int], ...] = ()
     saved_cells: Mapping[str, tuple[Page, ...]] = field(default_factory=dict)
     """By register. They go to the node page by page, ahead of the rest. One that it has is left as it is."""
+    obsolete_registers: frozenset[str] = frozenset()
+    """Those of them that have no holder. What the node still has of these gives way."""
     demand: tuple[Demand, ...] = ()
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()

@@ -139,7 +139,13 @@ def _with_saved_cells(state: State, generation: Generation, node: str, share: No
     for register, holders in generation.routing.holders.items():
         if node in holders and register in state.saved_cells:
             saved_cells[register] = state.saved_cells[register]
-    return replace(share, saved_cells=saved_cells)
+    current, obsolete = state.current(generation.deployment), set(saved_cells)
+    if current:
+        obsolete -= {
+            *current.routing.holders,
+            *(register for register, kept in current.keepers.items() if kept),
+        }
+    return replace(share, saved_cells=saved_cells, obsolete_registers=frozenset(obsolete))
 
 
 def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:

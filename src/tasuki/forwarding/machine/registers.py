@@ -114,9 +114,11 @@ class Registers:
         """Gives the cells that a new entry names, by the name of their array."""
         for register in vertex.registers:
             number, restored = self._restoring.pop(register.id, (None, None))
-            if register.id not in self._arrays:
-                saved = restored if number == vertex.generation.number else None
+            saved = restored if number == vertex.generation.number else None
+            if (array := self._arrays.get(register.id)) is None:
                 self._arrays[register.id] = self._new_array(register, saved)
+            elif saved and register.id in vertex.generation.routes.obsolete_registers:
+                array.cells, array.stamp, array.followers = saved, RESTORED, []
             self._arrays[register.id].users.append(vertex)
         return {array.register.name: array.cells for array in self._arrays_of(vertex)}
 
