@@ -6,7 +6,12 @@ from tests.simulator.liveness import PatientWorld
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(12), pytest.param(64, id="a detour takes its own successor's entries")]
+    "seed",
+    [
+        *range(12),
+        pytest.param(64, id="a detour takes its own successor's entries"),
+        pytest.param(3057, id="bypasses take entries that others reserved"),
+    ],
 )
 def test_every_edit_goes_live_and_every_drain_ends(seed):
     PatientWorld.of(seed).run()

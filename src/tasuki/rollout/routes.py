@@ -750,22 +750,20 @@ def _missing(
 def unreserved_entries(
     situation: Situation, deployment: Deployment, release: Release, routing: Routing
 ) -> tuple[Reason, ...]:
-    """List the nodes on which routes, if they lasted, would leave no entries for somebody's next generation.
+    """List the nodes on which routes, if they lasted, would take the entries of some next generation.
 
-    Beyond their reservation they may use what others keep for their next, since those can flip in turns.
+    All need room for theirs at once, since to drain one switch gives each that crosses it new routes.
     """
     reserved, reasons = charge_for(release).route_entries, []
-    counts = lasting_entries(routing).items()
-    beyond = {node: count for node, count in counts if GENERATIONS * count > reserved.get(node, 0)}
-    charges = charges_of(situation.state) if beyond else {}
-    others = [charge.route_entries for name, charge in charges.items() if name != deployment.id]
+    needed = {node: GENERATIONS * count for node, count in lasting_entries(routing).items()}
+    beyond = {node: count for node, count in needed.items() if count > reserved.get(node, 0)}
+    others = others_of(charges_of(situation.state), deployment.id).route_entries if beyond else {}
     for node, count in beyond.items():
-        held = [entries.get(node, 0) // GENERATIONS for entries in others]
-        free = most_route_entries(situation.fabric, node) - sum(held)
-        if (needed := count + max([count, *held])) > free:
-            message = f"{deployment.name} and a next generation need {needed} route entries on {node}."
+        free = max(0, most_route_entries(situation.fabric, node) - others.get(node, 0))
+        if count > free:
+            message = f"Two generations of {deployment.name} need {count} route entries on {node}."
             reasons.append(
-                Reason("route_entries", f"{message} It has {free}.", needed, free, subjects=(node,))
+                Reason("route_entries", f"{message} It has {free}.", count, free, subjects=(node,))
             )
     return tuple(reasons)
 

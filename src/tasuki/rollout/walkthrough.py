@@ -82,6 +82,7 @@ class _Room:
 
     charges: dict[str, Occupancy]
     detour_entries: Counter[str] = field(default_factory=Counter)
+    detoured: frozenset[str] = frozenset()
     _total: Occupancy | None = None
 
     @property
@@ -382,7 +383,7 @@ class Walkthrough:
         jobs = [draining(self._job(each.deployment, each.release, each.hosts), {switch}) for each in postures]
         pairs = sorted(zip(postures, jobs, strict=True), key=lambda pair: not self._usable(stored, pair[1]))
         most_entries = sum(max(each.release.placement.route_entries.values(), default=0) for each in postures)
-        step = []
+        room.detoured, step = frozenset(each.deployment for each in postures), []
         for posture, bare_job in pairs:
             name, release = posture.deployment, posture.release
             old = posture.routes
@@ -407,11 +408,16 @@ class Walkthrough:
     ) -> ExplicitRoutes | Refusal:
         """Count a detour's route entries on the switches that may be short. Bypasses keep off those.
 
-        At rest each deployment holds one generation, and the rest of what it has reserved can be borrowed.
+        At rest each deployment holds one generation. The rest of what it has reserved can be borrowed, unless
+        it needs that for new routes of its own, as all do that have even a backup on the draining switch.
         """
-        fabric, free = self._situation.fabric, {}
+        fabric, free, renewed = self._situation.fabric, {}, []
+        for name, charge in room.charges.items():
+            if name not in room.detoured and not job.outage.draining.isdisjoint(charge.route_entries):
+                renewed.append(charge.route_entries)
         for switch in {switch for route in routes.routes for switch in route.path}.union(*routes.load):
             held = room.total.route_entries.get(switch, 0) // GENERATIONS + room.detour_entries[switch]
+            held += sum(entries.get(switch, 0) // GENERATIONS for entries in renewed)
             if (left := most_route_entries(fabric, switch) - held) < _AMPLE_ENTRIES * most_entries:
                 free[switch] = left
         if not free:
