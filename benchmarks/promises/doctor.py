@@ -401,6 +401,16 @@ def _misread(kind: str, **fields: object) -> Lie:
     return lie
 
 
+def _lose_counts_in_silence(record: Record) -> None:
+    """Every switch crashed just before the last read, which lacks packets and tells of no loss."""
+    _misread("counter", packets=-(10**6), unreachable=[])(record)
+    names, at = [s["name"] for s in record.setup["fabric"]["switches"]], record.notes["counter"][-1]["asked"]
+    record.notes["fault"] = [{"role": "switch", "how": "kill", "names": names, "at": at, "until": at}]
+    for read in record.notes["counter"]:
+        read["losses"] = 0
+    _clue(record, "no loss was reported")
+
+
 def _ledger_step(record: Record, action: str, **fields: object) -> tuple[Note, Note]:
     """The first such step that changed the entries, with the one before it."""
     for before, step in pairwise(record.notes["ledger"]):
@@ -590,7 +600,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _misread("register", cells={"0": 10**9}),
         _misread("register", owner=None, cells={}),
     ],
-    "counters_keep_count": [_misread("counter", packets=10**9)],
+    "counters_keep_count": [_misread("counter", packets=10**9), _lose_counts_in_silence],
     "entries_follow_their_rules": [
         _spoil_the_ledger("undo"),
         _spoil_the_ledger("plan"),

@@ -38,7 +38,7 @@ def _crashes(seen: Evidence, name: str, start: float, end: float) -> list[Note]:
 def counters_keep_count(seen: Evidence) -> Finding:
     """A read that says that it is whole has each packet that had arrived, and none that was not yet sent.
 
-    Only the crash of a host excuses a shortfall. What it took stays missing, and no more may follow.
+    Only the crash of a host excuses a shortfall, and must be reported. No more may go missing afterwards.
     """
     breaches, cases = [], 0
     for name in sorted({read["name"] for read in seen.record.notes["counter"]}):
@@ -55,7 +55,13 @@ def counters_keep_count(seen: Evidence) -> Finding:
             if read["unreachable"]:
                 continue
             cases += 1
-            if _crashes(seen, name, last_whole_at, read["ended"]):
+            if crashes := _crashes(seen, name, last_whole_at, read["ended"]):
+                since = min(crash["at"] for crash in crashes)
+                is_reported = _counter_losses(seen, name, read["ended"] + REBUILT_S) > _counter_losses(
+                    seen, name, since
+                )
+                if read["packets"] + written_off < least and not is_reported:
+                    breaches.append(f"{which}, where {least} had arrived, and no loss was reported")
                 written_off = most - read["packets"] - _never_arrived(seen, serials, read["ended"])
                 written_off = max(0, written_off)
             elif read["packets"] + written_off < least:
@@ -63,6 +69,12 @@ def counters_keep_count(seen: Evidence) -> Finding:
                 written_off = least - read["packets"]
             last_whole_at = read["asked"]
     return Finding(cases, breaches)
+
+
+def _counter_losses(seen: Evidence, name: str, at: float) -> int:
+    """As last read before this time."""
+    reads = (read for read in reversed(seen.record.notes["counter"]) if read["name"] == name)
+    return next((read.get("losses", 0) for read in reads if read["ended"] < at), 0)
 
 
 def _never_arrived(seen: Evidence, serials: np.ndarray, before: float) -> int:
