@@ -132,6 +132,7 @@ def test_real_programs_survive_any_cuts_with_their_own_entries_and_packets():
         pytest.param("ordinary", 1200132, id="a decider that leads to a term nobody needs"),
         pytest.param("reshaping", 1001720, id="a decider with an arm that its own users never take"),
         pytest.param("sparse", 1202340, id="a drop in the parser of a program that multicasts"),
+        pytest.param("sparse", 27010551, id="a last segment that writes mcast_grp, and is no source"),
     ],
 )
 def test_what_the_long_fuzzer_once_found(source, seed):

@@ -68,7 +68,7 @@ def split_plainly_at_random(program: p4.Program, random: Random) -> Split:
 
 def loaded(program: p4.Program, split: Split, entries: p4.Entries) -> list[tuple[p4.Program, p4.Entries]]:
     """Each segment and its entries, as a switch reads them."""
-    programs = [p4.load_program(segment.program) for segment in split.segments]
+    programs = [p4.load_segment(segment.program) for segment in split.segments]
     banks = segment_entries(program, split, entries)
     return [(segment, p4.load_entries(bank, segment)) for segment, bank in zip(programs, banks, strict=True)]
 
