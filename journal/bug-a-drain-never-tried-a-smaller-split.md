@@ -12,3 +12,5 @@ than the old one.
 **Test.** `tests/rollout/test_splitting_again.py`.
 
 **Cost.** One more split before such a move or edit is given up.
+
+The program that first showed this adds more bytes once it is split, so its drain is still blocked, and rightly so.

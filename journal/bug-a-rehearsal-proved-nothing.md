@@ -21,3 +21,7 @@ tests.simulator --liveness`, in a third of whose seeds it does. The seven seeds 
 **Cost.** `tests.simulator.needless 150` gives the same verdicts before and after. An edit that replaces copies in turns
 may have to wait for an earlier rollout that needs the same switch. A flip waits up to 30 s, instead of two waves, for a
 copy whose switch is still draining. The store has two more tables, which are empty at rest.
+
+On the planted Clos and WAN of `benchmarks.control.churn`, eight drains at rest had the same verdicts before and after.
+In two noisy runs of three edits a second on the Clos, the median answer took 0.1 and 0.8 s before, and 0.2 and 2.0 s
+after. The median edit was live in 4.5 and 4.2 s before, and in 3.5 and 3.9 s after.

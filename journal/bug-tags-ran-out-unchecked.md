@@ -6,7 +6,8 @@ never went live.
 **Cause.** A node has 32,767 tags. The gate compared with the model alone, and did not look at racks.
 
 **Fix.** A node's limit is the lesser of the two, and a placement reserves two generations of entries on its racks too
-(`Placement.rack_entries`). A placement from before this change reserves none there until it is next placed.
+(`Placement.rack_entries`). A placement from before this change is charged for the
+routes that it has there.
 
 **Test.** `tests/rollout/test_route_entries.py`.
 
