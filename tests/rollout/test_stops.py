@@ -4,7 +4,15 @@ import pytest
 
 from tasuki.control import ledger
 from tasuki.errors import InputError, UnavailableError
-from tasuki.rollout import intent, maintenance_progress, reconciler, restoring, stopping, waiting_for
+from tasuki.rollout import (
+    intent,
+    maintenance_progress,
+    packet_counts,
+    reconciler,
+    restoring,
+    stopping,
+    waiting_for,
+)
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import with_a_thin_detour
 
@@ -160,6 +168,22 @@ def test_a_switch_that_takes_long_to_load_does_not_keep_flows_with_a_path_from_s
     world.wiring.processes[slow].loading += 60  # It stands for wave after wave of others' edits.
     world.wait(8 if is_its_own else 2)
     assert version_met(world, "a") == 1
+
+
+@pytest.mark.xfail(
+    reason="A stop does not count what a rack keeps for a port that has yet to open.", strict=True
+)
+def test_a_stop_counts_the_packets_that_wait_at_a_rack_which_has_just_restarted():
+    world = Scenario()
+    world.deploy("a", "x")
+    port = world.promises.stored["a"][1].chain.service.ports[0]
+    world.wiring.kill(port.endpoint)
+    world.wiring.start(port.endpoint)
+    world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
+    world.send_packets = lambda: None
+    stop_and_restart(world)
+    world.settle()
+    assert world.promises.packets[-1].delivered or packet_counts(world.leader.state)["a"]["no_path"] == 1
 
 
 def test_a_restore_loads_a_racks_only_switch_again():
