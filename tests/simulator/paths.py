@@ -127,15 +127,25 @@ class ReturningWorld(World):
                 self._with_a_path.append((self.now_s, packet))
 
     def _has_path(self, packet: Packet, release: Release, out: set[str]) -> bool:
-        """Says whether working switches join both endpoints and a loaded copy of each segment."""
+        """Says whether working switches join both endpoints and a loaded copy of each segment.
+
+        An empty copy does not do what the program does while the register's cells still exist somewhere.
+        So they must also join a switch that has those, unless all that had them have been killed.
+        """
         [goal] = [port.endpoint for port in release.chain.service.ports if port.port == packet.to_port]
         if packet.endpoint in out or goal in out:
             return False
         needs = [set(self.fabric.neighbours[goal])]
         for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
             needs.append({copy.switch for copy in copies if self._has_loaded(copy.switch, segment.id)})
+            needs += filter(None, (self._with_the_cells(register.id) for register in segment.registers))
         islands = (self._island(switch, out) for switch in self.fabric.neighbours[packet.endpoint])
         return any(all(island & one_of for one_of in needs) for island in islands)
+
+    def _with_the_cells(self, register: str) -> set[str]:
+        """Returns the living switches whose cells are of the latest epoch."""
+        epochs = {name: process.machine.stamp(register)[0] for name, process in self.wiring.processes.items()}
+        return {name for name, epoch in epochs.items() if epoch and epoch == max(epochs.values())}
 
     def _has_loaded(self, switch: str, segment: str) -> bool:
         process = self.wiring.processes.get(switch)
