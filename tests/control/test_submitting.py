@@ -262,3 +262,17 @@ async def test_a_counter_write_that_a_new_leader_repeats_undoes_no_later_one(app
         writes = [arrays.CounterWrite("seen", [0], (packets, 0))]
         await arrays.write_counters(leader, deployment, counts, writes, request=request)
     assert (await arrays.read_counts(leader, deployment)).arrays == {"seen": {0: (2, 0)}}
+
+
+@pytest.mark.parametrize("racing", [0, 1])
+async def test_a_repeated_edit_says_again_how_many_writes_it_discarded(app, racing):
+    await app.put(PLAIN.keys())
+    await app.write(insert=[route(1)])
+    editing = await app.begin(app.put(NO_OLD_RULE.keys(), key="k"))
+    if racing:
+        await app.write(insert=[route(2)])
+    app.go_on()
+    first = (await editing).json()
+    await app.put(PLAIN.keys())
+    assert first["discarded_writes"] == 1 + racing
+    assert (await app.put(NO_OLD_RULE.keys(), key="k")).json() == first

@@ -239,6 +239,7 @@ class Comparison:
         number = self.random.randint(max(1, len(model.starts) - 5), len(model.starts))
         self.history.append(f"undo to {number} of {len(model.starts)}")
         restored = copy.deepcopy(model.starts[number - 1])
+        restored.file = copy.deepcopy(restored.tables)
         kept = restored.keeping(model.latest) if model.writes else None
         self._follow(self.client.restore(self.switch.name, number), kept or restored, keeps=bool(kept))
 

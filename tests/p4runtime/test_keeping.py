@@ -169,6 +169,16 @@ def test_an_undo_goes_back_to_the_entries_that_a_version_had_kept(new_switch, ba
     assert [met(switch, key) for key in (1, 2, 3)] == [Met(11, 0), Met(0, 0), Met(33, 0)]
 
 
+def test_an_undo_fills_a_table_that_comes_back_as_its_version_had_it(new_switch):
+    switch = new_switch(**PLAIN.keys(rule(1, 5)))
+    write(switch, delete=[rule(1)], insert=[rule(2, 6)])
+    switch.deploy(**PLAIN.keys(rule(1, 5), keep_entries=True))
+    switch.deploy(**NO_RULES.keys())
+    write(switch, insert=[route(1, 11)])
+    undo(switch, 2)
+    assert (met(switch, 1), met(switch, 2)) == (Met(11, 0), Met(0, 6))
+
+
 # Pauses
 
 

@@ -190,7 +190,9 @@ class Entries:
 
     # For the one edit of a deployment whose turn it is
 
-    async def keep(self, deployment: Deployment, schema: Schema, *, dry: bool) -> Start | list[str]:
+    async def keep(
+        self, deployment: Deployment, schema: Schema, *, dry: bool, restored: View | None = None
+    ) -> Start | list[str]:
         """Give a coming version the present entries, or else name some that it cannot keep.
 
         Unless the run is `dry`, it gets every write from now on too, until `end_admission`.
@@ -199,11 +201,13 @@ class Entries:
             if misfits := await _in_steps(writes.misfits(schema)):
                 return misfits
             clones = _clones_to_keep(writes, schema)
+            if restored and any(map(restored.count, restored.schema.session_spaces)):
+                clones |= {space.name for space in restored.schema.session_spaces}
             if dry:
                 return Start(replace(await _in_steps(writes.carry_over(schema)), clones=clones))
             if writes.revision > writes.feeding.revision:
                 await self._wait(writes, live=0)
-            kept = await _in_steps(writes.keep_for(schema))
+            kept = await _in_steps(writes.keep_for(schema, restored))
             start = Start(replace(kept, clones=clones), writes.snapshot(kept.lineage))
         await self._wait(writes, live=0)
         return start
@@ -220,6 +224,13 @@ class Entries:
             if has_them_now and not writes.has_sessions:
                 writes.refuse_sessions()
             return _clones_to_keep(writes, schema)
+
+    @staticmethod
+    async def view_of(catalog: bytes, snapshot: bytes) -> View:
+        """Return the entries that a version started from."""
+        decoded = Catalog.decode(catalog)
+        contents = await _in_steps(DeploymentWrites.replay(decoded, decode_records(snapshot)))
+        return View(decoded.schema, contents)
 
     async def restore(self, deployment: Deployment, catalog: bytes, snapshot: bytes) -> Start:
         """Give the coming version the entries that an earlier one started from. Writes must be held."""

@@ -17,10 +17,10 @@ from tasuki.control.entries import Start
 from tasuki.control.leader import Document, Leader
 from tasuki.control.pipeline_configs import with_settings_kept
 from tasuki.digests import digest
-from tasuki.entries import Schema
+from tasuki.entries import Schema, View
 from tasuki.errors import ConflictError, NotFoundError
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Compiled, Deployment, Receipt, Submission, intent, reconciler, version_key
+from tasuki.rollout import Compiled, Deployment, Submission, intent, reconciler, version_key
 from tasuki.split import tables_left_out
 from tasuki.writes import origin_of
 
@@ -56,7 +56,7 @@ async def _submit(leader: Leader, submission: Submission, document: Document, of
     if receipt := intent.earlier_answer(
         leader.state, submission.name, key, document=submission.sent, restores=restores
     ):
-        return Submitted(receipt, _discarded_writes(leader, known, receipt.version))
+        return Submitted(receipt, receipt.discarded_writes)
     if submission.base_version not in (None, known.version):
         raise ConflictError(
             f"{submission.name} is at version {known.version}, not {submission.base_version}."
@@ -79,14 +79,6 @@ def _own_deployment(leader: Leader, submission: Submission) -> Deployment | None
     """Another tenant's is none, and the reconciler will say that the name is taken."""
     known = leader.state.named(submission.name)
     return known if known and submission.caller.tenant in (None, known.tenant) else None
-
-
-def _discarded_writes(leader: Leader, known: Deployment, version: int) -> int:
-    """Count the writes that an acknowledged version discarded, as long as the latest has its entries."""
-    latest = leader.state.deployments.get(known.id)
-    target = leader.state.release(latest.target if latest else None)
-    has_replaced = target is not None and origin_of(target.build.lineage) == version
-    return leader.entries.writes_before(known.id, version) if has_replaced else 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,17 +105,18 @@ class _Edit:
         restored = self.leader.state.versions.get(version_key(known.id, number))
         if restored is None:
             raise NotFoundError(f"{known.name} no longer keeps version {number}.")
+        started_from = [await self.leader.blobs.get(each) for each in restored.started_from]
         await entries.hold_writes(known)
         # What a version that an older Tasuki acknowledged had kept is not known.
         has_nothing_to_go_back_to = self.document.request.keep_entries and not restored.started_from
         if entries.writes_before(known.id, known.version + 1) or has_nothing_to_go_back_to:
-            outcome = await self._with_the_present_entries()
+            view = await entries.view_of(*started_from) if started_from else None
+            outcome = await self._with_the_present_entries(view)
             if isinstance(outcome, Submitted):
                 return outcome
         if not restored.started_from:
             return await self._with_other_entries()
-        catalog, snapshot = [await self.leader.blobs.get(each) for each in restored.started_from]
-        start = await entries.restore(known, catalog, snapshot)
+        start = await entries.restore(known, *started_from)
         return await self._with_other_entries(start)
 
     async def _with_other_entries(self, start: Start | None = None) -> Submitted:
@@ -140,13 +133,13 @@ class _Edit:
         counts = {**counted, **{table: capacity + 1 for table, capacity in overfull.items()}}
         return None if counts == counted else replace(document, written_rows=counts)
 
-    async def _with_the_present_entries(self) -> Submitted | list[str]:
+    async def _with_the_present_entries(self, restored: View | None = None) -> Submitted | list[str]:
         """Return a list of entries instead if the version cannot keep those."""
         entries, document = self.leader.entries, await self._with_settings_kept()
         schema = await self.leader.workers.run(partial(schema_of, document.request), self._tenant)
         if schema is None:  # Compiling it will give the reason.
             return await self._ask(document)
-        start = await entries.keep(self.known, schema, dry=self.dry)
+        start = await entries.keep(self.known, schema, dry=self.dry, restored=restored)
         if isinstance(start, list):
             return start
         if not self.dry:
@@ -180,13 +173,18 @@ class _Edit:
         if start:
             submission = replace(submission, kept_log=digest(start.log))
             document = replace(document, kept=start.kept, blobs={submission.kept_log: start.log})
+        known, keeps = self.known, start is not None and origin_of(start.kept.lineage) <= self.known.version
+        count = partial(self.leader.entries.writes_before, known.id, known.version + 1)
+        submission = replace(submission, discarded_writes=0 if keeps else count())
         asking = reconciler.DryRun if self.dry else reconciler.Submit
         outcome = await self.leader.ask(asking(submission), document)
-        if isinstance(outcome, Receipt):
-            return Submitted(outcome, _discarded_writes(self.leader, self.known, outcome.version))
-        if start or isinstance(outcome, Refusal):
+        if keeps or isinstance(outcome, Refusal):
             return Submitted(outcome)
-        return Submitted(outcome, self.leader.entries.writes_before(self.known.id, self.known.version + 1))
+        discarded, key = count(), submission.idempotency_key
+        if key is not None and discarded != submission.discarded_writes:  # Some have raced the edit.
+            note = partial(intent.note_discarded_writes, name=known.name, key=key, count=discarded)
+            await self.leader.change(note)
+        return Submitted(outcome, discarded)
 
     @property
     def _tenant(self) -> str | None:

@@ -16,7 +16,7 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents, TimedRow, Transaction, View
 from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, name_update, read_write
 from tasuki.entries.items import Change, Changes, Kind, Space
-from tasuki.entries.keeping import CarryOver, carry_over, misfits, starting_entries
+from tasuki.entries.keeping import CarryOver, carry_over, fill_what_is_new, misfits, starting_entries
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import (
     Code,
@@ -56,6 +56,7 @@ __all__ = [
     "carry_over",
     "describe",
     "dump_row",
+    "fill_what_is_new",
     "misfits",
     "name_update",
     "read_write",

@@ -133,6 +133,9 @@ class View:
         value = self.value_of(space, key)
         return None if value is None else TimedRow(value, self._written_at.get(space, {}).get(key, 0))
 
+    def items_in(self, space: Space) -> Mapping[bytes, bytes]:
+        return self._contents.spaces.get(space, {})
+
     def value_of(self, space: Space, key: bytes) -> bytes | None:
         return self._contents.spaces.get(space, {}).get(key)
 

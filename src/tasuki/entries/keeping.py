@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.contents import Contents
+from tasuki.entries.contents import Contents, View
 from tasuki.entries.documents import describe
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Kind, Space
@@ -150,6 +150,34 @@ def _carry_sessions(old: Catalog, contents: Contents, schema: Schema, carried: C
             carried.base.pop(space, None)
             carried.cut_off.add(space)
             carried.rewritten[space] = dict(contents.spaces[before[0]])
+
+
+def fill_what_is_new(carried: CarryOver, contents: Contents, schema: Schema, restored: View) -> None:
+    """Have an undo fill its new tables as the version that it restores had them, and not from the file."""
+
+    def take(space: Space, source: Space) -> None:
+        carried.cut_off.add(space)
+        carried.rewritten[space] = {**restored.items_in(source), **carried.rewritten.get(space, {})}
+
+    for name, table in schema.tables.items():
+        rows, default, old = Space(Kind.ROW, name), Space(Kind.DEFAULT, name), carried.tables.get(name)
+        if old is not None and not old.has_const_entries:
+            continue
+        if rows in SESSION_SPACES and restored.schema.session_spaces:
+            for twin in SESSION_SPACES:
+                take(twin, restored.schema.session_spaces[0])
+        elif name not in restored.schema.tables:  # such as the rates of a meter that was named later
+            continue
+        elif not table.has_const_entries:
+            take(rows, rows)
+        if old is None:
+            take(default, default)
+        carried.tables[name] = table
+        if profile := schema.profile_by_table.get(name):
+            members, groups = Space(Kind.MEMBER, profile.name), Space(Kind.GROUP, profile.name)
+            if not (contents.spaces[members] or contents.spaces[groups]):
+                take(members, members)
+                take(groups, groups)
 
 
 def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:

@@ -75,6 +75,7 @@ class Submission:
     message: str = ""
     sent: str = ""
     kept_log: str = ""
+    discarded_writes: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -235,6 +236,7 @@ class Admission:
             message=submission.message,
             sent=submission.sent,
             kept_log=submission.kept_log,
+            discarded_writes=submission.discarded_writes,
             read_s=self._now().now_s,
             rights=caller.rights,
         )

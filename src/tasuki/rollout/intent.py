@@ -53,6 +53,7 @@ class Edit:
     rights: Tenant | None = None
     sent: str = ""
     kept_log: str = ""
+    discarded_writes: int = 0
 
     @property
     def request(self) -> str:
@@ -81,6 +82,14 @@ def earlier_answer(
     if receipt and (receipt.document != document if document else receipt.restores != restores):
         raise InputError("This Idempotency-Key was already used, for a different request.")
     return receipt
+
+
+def note_discarded_writes(given: Situation, name: str, key: str, count: int) -> State:
+    """Correct a receipt's count, which is final only once its version is acknowledged."""
+    state = given.draft().state
+    if receipt := state.receipts.get(receipt_key(name, key)):
+        state.receipts[receipt_key(name, key)] = replace(receipt, discarded_writes=count)
+    return state
 
 
 def find(state: State, name: str) -> Deployment:
@@ -197,7 +206,14 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
     )
     _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
-        receipt = Receipt(edit.request, edit.version, metadata_bytes, state.next_serial(), edit.restores)
+        receipt = Receipt(
+            edit.request,
+            edit.version,
+            metadata_bytes,
+            state.next_serial(),
+            edit.restores,
+            edit.discarded_writes,
+        )
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
             _forget_receipts(state)

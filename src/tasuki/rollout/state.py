@@ -60,6 +60,7 @@ class Receipt:
     metadata_bytes: int
     serial: int
     restores: int | None = None
+    discarded_writes: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,6 +18,7 @@ from tasuki.entries import (
     Space,
     View,
     carry_over,
+    fill_what_is_new,
     misfits,
 )
 from tasuki.entries.items import Step, decode_changes, encode, has_idle_timeout
@@ -235,8 +236,13 @@ class DeploymentWrites:
             self._versions = list(versions.values())
 
     def _replay(self, lineage: int, catalog: Catalog) -> Generator[None, None, Contents]:
+        return self.replay(catalog, self._all_records(lineage))
+
+    @staticmethod
+    def replay(catalog: Catalog, records: list[Record]) -> Generator[None, None, Contents]:
+        """Work out the entries that a log leaves of a base."""
         contents, step = Contents(catalog.base), Step(_CHANGES_IN_A_STEP)
-        for record in self._all_records(lineage):
+        for record in records:
             for space, encoded in record.changes.items():
                 for change in decode_changes(encoded):
                     contents.put(space, change.key, change.value)
@@ -323,10 +329,11 @@ class DeploymentWrites:
         carried = yield from carry_over(self._opened[lineage].catalog, self._opened[lineage].contents, schema)
         return Kept(lineage, carried.catalog.encode())
 
-    def keep_for(self, schema: Schema) -> Generator[None, None, Kept]:
+    def keep_for(self, schema: Schema, restored: View | None = None) -> Generator[None, None, Kept]:
         """Give the present entries to a coming version with no `misfits`, and every write from now on too.
 
         All that is decided must be durable. A write must fit that version as well, until `end_admission`.
+        For an undo, `restored` has the entries that fill the tables which are new.
         """
         lineage = self.latest.build.lineage
         old, contents, records = (
@@ -339,6 +346,8 @@ class DeploymentWrites:
             if release.build.lineage == lineage and release.build.catalog in self.catalogs:
                 past.update(self.catalogs[release.build.catalog].schema.tables)
         carried = yield from carry_over(old, contents, schema)
+        if restored:
+            fill_what_is_new(carried, contents, schema, restored)
         if carried.needs_a_branch(past):
             lineage = self._branch(lineage, schema, _still_true(records, carried))
             self._opened[lineage] = _Opened(carried.catalog, Contents())

@@ -1,0 +1,12 @@
+# A repeated edit said that it had discarded nothing
+
+**How it showed.** In the promise check, an edit was answered with 6 discarded writes. After one more edit, its repeat said 0.
+
+**Cause.** The count was worked out again from the latest version.
+
+**Fix.** It is stored in the edit's receipt. If writes raced the edit, the receipt is corrected before the answer. A leader that dies
+between those two commits leaves a count without the racing writes.
+
+**Test.** `tests/control/test_submitting.py`, `test_a_repeated_edit_says_again_how_many_writes_it_discarded`.
+
+**Cost.** One more commit for a keyed edit that discards racing writes.
