@@ -43,6 +43,8 @@ percentile of a packet's delay was 3 to 16 s in the runs with faults at that rat
 | 143 | f4f7543 | `--machines` | 317018 | 353,183 | **P**, **Q**, **V**, **W**, **X** |
 | 144 | 165d04c, 300 packets a second | `leader`, `control`, `nodes` | 650369 | 74,703 | **Q** |
 | 145 | ca0edaf | `benchmarks.writes.faults` | | 397,085 | Held. |
+| 146 | a7ea1e9 | all | 716722 | 649,690 | **Q**, **U**. Copies once took 39 s. |
+| 147 | 95a7030, 300 packets a second | `calm` | 612377 | 24,146 | **Q** |
 
 | | promise | what was found |
 |---|---|---|
@@ -55,6 +57,9 @@ percentile of a packet's delay was 3 to 16 s in the runs with faults at that rat
 | V | P55, P56 | 4 s after a cut had healed, with owner and standby alive, a flow counted from 291 to 300, and then from 291 again. The only loss that was reported came before those writes. |
 | W | P65 | An undo filled a table from the document of a much older version, with rows that the restored version had never had. |
 | X | P44 | While a machine was cut off from the other nodes, and not from the control plane, drops were counted 8.2 s late. |
+
+R and S were mended before run 146, which showed neither. U and W were mended after it, and run 147 is too short to confirm that. The cuts have
+not been run since 143.
 
 ## The lies
 
