@@ -5,11 +5,10 @@
 **Cause.** Any first death during the start was fatal. Behind that, a member whose log is shorter than the others' waited for
 both to answer, which the damaged one never does.
 
-**Fix.** The death of one member is not fatal. One that crashes three times in a row as it starts is taken for the one bad
-disk, and the other two may vote without it. Once both hold every write, its files are set aside and it starts afresh. A log
+**Fix.** The death of one member is not fatal. If one crashes three times in a row as it starts, the other two may
+vote without it, [provided that they lack none of its writes](bug-crashing-member-let-an-old-disk-vote.md). Once both hold every write, its files are set aside and it starts afresh. A log
 that cannot be parsed counts as empty.
 
 **Test.** `tests/cluster/test_store_members.py`, `test_a_member_whose_disk_is_damaged…`.
 
-**Cost.** If one member keeps crashing and a second returns with an old disk, the store now runs, and may lack writes. That
-is two bad disks at once, which was never covered, but it used to wait.
+**Cost.** Nothing.

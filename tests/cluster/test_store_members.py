@@ -1,16 +1,21 @@
 """Acknowledged writes against members that are killed, paused, emptied and rolled back."""
 
+import asyncio
 import itertools
+import mmap
 import shutil
 import signal
+import socket
 import ssl
 from contextlib import suppress
+from functools import partial
 
 import httpx
 import pytest
 
 from tasuki.cluster import running_machine
 from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.damage import database_file, is_damaged
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import UnavailableError
@@ -25,6 +30,7 @@ from tests.cluster.store_members import (
     read_from,
     running_members,
 )
+from tests.support.waiting import eventually
 
 A, B, C = MEMBERS
 
@@ -42,7 +48,7 @@ async def acknowledge(cluster, key):
         assert await once_available(lambda: store.swap(key, None, b"saved", Write())) == b"saved"
 
 
-async def leave_a_write_on_one_good_disk(cluster, bad_disk):
+async def leave_a_write_on_one_good_disk(cluster, bad_disk, *, then_acknowledge=None):
     """C misses a write that A and B acknowledge. Then all are down, and B's disk has lost it."""
     await acknowledge(cluster, "early")
     for member in MEMBERS:
@@ -53,6 +59,8 @@ async def leave_a_write_on_one_good_disk(cluster, bad_disk):
     shutil.copytree(disk, old)
     cluster.signal(signal.SIGCONT, B)
     await acknowledge(cluster, "late")
+    if then_acknowledge:
+        await acknowledge(cluster, then_acknowledge)
     cluster.stop(A)
     cluster.stop(B)
     shutil.rmtree(disk)
@@ -108,6 +116,76 @@ async def test_a_member_whose_disk_is_damaged_holds_nobody_up_and_starts_afresh(
     with running_machine(file, "here", cluster.state.path) as cluster:
         for member in MEMBERS:
             assert await read_from(cluster, member, "late") == b"saved"
+
+
+def crash_three_times(cluster, member):
+    for _ in range(3):
+        cluster.start(member)
+        eventually(lambda: not cluster.processes()[member].running)
+
+
+async def assert_no_quorum(cluster):
+    async with open_store(cluster.store_url()) as store:
+        for _ in range(4):  # several elections' time
+            with pytest.raises(UnavailableError):
+                await store.scan(KeyRange.under("late"))
+
+
+async def test_a_sound_member_that_keeps_crashing_does_not_let_an_old_disk_vote(file):
+    with running_members(file) as cluster:
+        await leave_a_write_on_one_good_disk(cluster, "old")
+        address = Blueprint.read(file).address(A, "client")
+        with socket.create_server((address.host, address.port)):
+            crash_three_times(cluster, A)
+        cluster.start(B)
+        cluster.start(C)
+        await assert_no_quorum(cluster)
+        cluster.start(A)
+        for member in MEMBERS:
+            assert await read_from(cluster, member, "late") == b"saved"
+
+
+async def test_a_damaged_member_whose_log_shows_a_lost_write_does_not_let_an_old_disk_vote(file):
+    with running_members(file) as cluster:
+        await leave_a_write_on_one_good_disk(cluster, "old", then_acknowledge="later")
+        database_file(cluster.state.disk(A)).write_bytes(b"garbage" * 9999)
+        crash_three_times(cluster, A)
+        cluster.start(B)
+        cluster.start(C)
+        await assert_no_quorum(cluster)
+
+
+async def test_damage_is_found_in_the_files_and_a_killed_members_files_show_none(file):
+    with running_members(file) as cluster:
+        async with open_store(cluster.store_url()) as store:
+            await acknowledge(cluster, "the first key")
+            for batch in range(11):
+                keys = [f"key {batch} {number}" for number in range(100)]
+                swaps = [partial(store.swap, key, None, bytes(99), Write()) for key in keys]
+                await asyncio.gather(*map(once_available, swaps))
+        for member in MEMBERS:
+            await read_from(cluster, member, "the first key")
+    disk = cluster.state.disk(A)
+    database, [log] = database_file(disk), log_files(disk)
+    assert not any(is_damaged(cluster.state.disk(member)) for member in MEMBERS)
+
+    whole = database.read_bytes()
+    headers = whole[: 2 * mmap.PAGESIZE]
+    for content in (b"", b"garbage" * 9999, headers, headers.ljust(len(whole), b"\0")):
+        database.write_bytes(content)
+        assert is_damaged(disk)
+    database.write_bytes(whole)
+    with log.open("r+b") as content:
+        content.seek(content.read(1 << 20).index(b"the first key"))
+        content.write(bytes(8))
+    assert is_damaged(disk)
+
+
+def test_a_log_that_cannot_be_opened_just_now_is_not_taken_for_empty(tmp_path):
+    (tmp_path / "member" / "wal" / "0.wal").mkdir(parents=True)
+    (tmp_path / "member" / "wal" / "0.wal" / "so that it has a size").touch()
+    with pytest.raises(IsADirectoryError):
+        log_position(tmp_path)
 
 
 def test_a_log_of_garbage_reaches_nowhere(tmp_path):
@@ -183,3 +261,14 @@ def test_every_pair_that_may_run_includes_a_longest_log():
         for pair in itertools.combinations(running, 2):
             if any(standings[name].in_doubt for name in pair):
                 assert max(standings[name].position for name in pair) == max(s.position for s in chosen)
+
+
+def test_members_that_keep_crashing_let_no_pair_run_without_a_longest_log():
+    positions = [LogPosition(), LogPosition(2, 8), LogPosition(2, 9), LogPosition(3, 7)]
+    choices = [Standing(position, True, is_failing) for position in positions for is_failing in (False, True)]
+    for chosen in itertools.product(choices, repeat=3):
+        standings = dict(zip(MEMBERS, chosen, strict=True))
+        running = [name for name in MEMBERS if may_vote(name, standings)]
+        assert len(running) >= 2
+        for pair in itertools.combinations(running, 2):
+            assert max(standings[name].position for name in pair) == max(s.position for s in chosen)

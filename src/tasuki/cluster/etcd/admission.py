@@ -12,8 +12,12 @@ that it could be part of lacks a write:
 2. Or its own log is the longest.
 3. Or its log is the second longest, and the shortest is held back too. It can then pair only with the
    longest, and catches up from it. The shortest follows by rule 1.
-4. Or a third member keeps crashing as it starts. That one has the bad disk, so the other two hold every write
-   between them. It returns by rule 1 alone.
+4. Or a third member keeps crashing as it starts, and the other two lack nothing that it has. A crash is no
+   proof of a bad disk, since a port may be taken. So one of the two must have a log as long as its own.
+5. Or the files of that third member are seen to be damaged. Then it has the one bad disk, and the other two
+   hold every write between them. Its log is still heard: if it shows a commit that both lack, they wait.
+
+A member that is passed over by these two rules is held back in turn, unless its log is longest and whole.
 
 The first rule is for a single member's return, and `member` applies it. The others, here, are for a
 restart of all three.
@@ -29,11 +33,16 @@ _FIRST_ELECTED_TERM = 2
 
 @dataclass(frozen=True, slots=True)
 class Standing:
-    """What a member's supervisor says of it."""
+    """What a member's supervisor says of it.
+
+    `is_failing` says that it keeps crashing. If its files are damaged as well, `committed_before_damage` is
+    the last entry that its log shows to be committed.
+    """
 
     position: LogPosition
     in_doubt: bool
     is_failing: bool = False
+    committed_before_damage: LogPosition | None = None
 
     @property
     def has_had_a_leader(self) -> bool:
@@ -44,10 +53,24 @@ def may_vote(name: str, standings: Mapping[str, Standing]) -> bool:
     """Given the standings of all three."""
     if not any(standing.has_had_a_leader for standing in standings.values()):
         return True
-    sound = [member for member, standing in standings.items() if not standing.is_failing]
-    if len(sound) == len(standings) - 1 and all(standings[member].has_had_a_leader for member in sound):
-        return name in sound
     shortest, second, longest = sorted(standings, key=lambda member: (standings[member].position, member))
-    if standings[name].position == standings[longest].position:
+    has_longest_log = standings[name].position == standings[longest].position
+    passed_over = _passed_over(standings)
+    if name == passed_over:
+        return has_longest_log and standings[name].committed_before_damage is None
+    if passed_over or has_longest_log:
         return True
     return name == second and standings[shortest].in_doubt
+
+
+def _passed_over(standings: Mapping[str, Standing]) -> str | None:
+    """Return the member, if any, without which the other two may vote (rules 4 and 5)."""
+    failing = [name for name, standing in standings.items() if standing.is_failing]
+    if len(failing) != 1:
+        return None
+    its_own = standings[failing[0]]
+    others = [standing for standing in standings.values() if not standing.is_failing]
+    if not all(other.has_had_a_leader for other in others):
+        return None
+    needed = its_own.committed_before_damage or its_own.position
+    return failing[0] if any(other.position >= needed for other in others) else None

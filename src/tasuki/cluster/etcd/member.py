@@ -14,7 +14,8 @@ import msgspec
 import structlog
 
 from tasuki.cluster.etcd.admission import Standing, may_vote
-from tasuki.cluster.etcd.wal import log_files, log_position
+from tasuki.cluster.etcd.damage import committed_before_damage, database_file
+from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import TasukiError, UnavailableError
@@ -28,7 +29,7 @@ _MOST_ASKERS = 64
 _WITNESS_TIMEOUT_S = 5.0
 _RETRY_PAUSE_S = 0.1
 _COMPLAIN_EVERY_S = 10.0
-_CRASHES_OF_A_BAD_DISK = 3
+_CRASHES_OF_A_FAILING_MEMBER = 3
 """So many in a row, each within `_STEADY_AFTER_S` of its start."""
 _STEADY_AFTER_S = 60.0
 
@@ -70,6 +71,8 @@ class Member:
         self._running = False
         self._started_s = 0.0
         self._early_crashes = 0
+        self._has_started_afresh = False
+        self._examination: tuple[_Identity, asyncio.Task[LogPosition | None]] | None = None
         self.command = (etcd, "--config-file", str(self._settings_file))
 
     async def admit(self, release: Callable[[], None]) -> None:
@@ -101,6 +104,7 @@ class Member:
             self._running, self._trusted_disk = False, None
             is_early = crashed and time.monotonic() < self._started_s + _STEADY_AFTER_S
             self._early_crashes = self._early_crashes + 1 if is_early else 0
+            self._has_started_afresh &= is_early
             if not crashed and self._seal_at_start == _identify([self._seal]):
                 self.vouch_for_disk()
 
@@ -154,7 +158,7 @@ class Member:
         while True:
             with suppress(UnavailableError):
                 await self._see_others_catch_up()
-                if self._early_crashes == _CRASHES_OF_A_BAD_DISK:
+                if self._is_failing() and not self._has_started_afresh:
                     self._set_disk_aside()
                 return False
             with suppress(OSError, msgspec.DecodeError):
@@ -177,6 +181,9 @@ class Member:
         except OSError as error:
             log.error("a store member's files cannot be set aside", name=self._name, error=str(error))
         else:
+            self._has_started_afresh = (
+                True  # Once is enough: a second time would replace the files that are kept.
+            )
             log.warning("a store member keeps crashing, and starts afresh", name=self._name, old_files=aside)
 
     async def _see_others_catch_up(self) -> None:
@@ -221,10 +228,26 @@ class Member:
         return False
 
     async def _standing(self) -> Standing:
+        files = self._files()
+        committed = await self._examine(files) if self._is_failing() else None
         # In this order, a member that is still in doubt cannot have moved since its position was read.
         position = await asyncio.to_thread(log_position, self._disk)
-        is_failing = not self._running and self._early_crashes >= _CRASHES_OF_A_BAD_DISK
-        return Standing(position, self._in_doubt(), is_failing)
+        if not self._is_failing() or self._files() != files:
+            return Standing(position, self._in_doubt())
+        return Standing(position, self._in_doubt(), is_failing=True, committed_before_damage=committed)
+
+    async def _examine(self, files: _Identity) -> LogPosition | None:
+        """Look for damage once for each state of the files, since it takes longer than an asker waits."""
+        if self._examination is None or self._examination[0] != files:
+            looking = asyncio.to_thread(committed_before_damage, self._disk)
+            self._examination = files, asyncio.create_task(looking)
+        return await asyncio.shield(self._examination[1])
+
+    def _files(self) -> _Identity:
+        return _identify([database_file(self._disk), *log_files(self._disk)])
+
+    def _is_failing(self) -> bool:
+        return not self._running and self._early_crashes >= _CRASHES_OF_A_FAILING_MEMBER
 
     def _in_doubt(self) -> bool:
         if self._running:

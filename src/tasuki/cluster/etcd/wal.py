@@ -4,6 +4,7 @@ etcd will not say without a quorum, and that is when we need to know. The format
 is the same from 3.4 to 3.6: frames of a 64-bit length and a protobuf record, with a running CRC.
 """
 
+import errno
 import mmap
 from collections import deque
 from collections.abc import Iterator
@@ -12,9 +13,10 @@ from pathlib import Path
 
 import google_crc32c
 
-_ENTRY, _CRC, _SNAPSHOT = 2, 4, 5
+_ENTRY, _STATE, _CRC, _SNAPSHOT = 2, 3, 4, 5
 _RECORD_TYPE, _RECORD_CRC = 1, 2
 _ENTRY_TERM, _ENTRY_INDEX = 2, 3
+_STATE_COMMIT = 3
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 _CHECKED_RECORDS = 1024
 """A power loss tears only what one fsync would have saved, which is far fewer records than this."""
@@ -33,18 +35,50 @@ def log_files(data: Path) -> list[Path]:
 
 
 def log_position(data: Path) -> LogPosition:
-    """A log that cannot be read counts as empty. etcd will not start on it either."""
+    """A log that is garbage, or that its disk cannot read, counts as empty. etcd will not start on it either.
+
+    Any other `OSError` is raised. The log may be whole, and the only one that has some write.
+    """
     try:
         return _last_position(data)
-    except (IndexError, KeyError, OSError):
+    except (IndexError, KeyError):
         return LogPosition()
+    except OSError as error:
+        if error.errno == errno.EIO:
+            return LogPosition()
+        raise
+
+
+def committed_position(data: Path) -> LogPosition:
+    """Return the last entry that the log itself shows to be committed. A few later ones may be, too."""
+    terms, committed = {}, LogPosition()
+    for path in log_files(data):
+        for kind, payload in _whole_records(_frames(path)):
+            if kind == _ENTRY:
+                fields = _numbers(payload)
+                terms[fields[_ENTRY_INDEX]] = fields[_ENTRY_TERM]
+            elif kind == _SNAPSHOT:
+                fields = _numbers(payload)
+                committed = max(committed, LogPosition(fields[_SNAPSHOT_TERM], fields[_SNAPSHOT_INDEX]))
+            elif kind == _STATE and (index := _numbers(payload).get(_STATE_COMMIT)) in terms:
+                committed = max(committed, LogPosition(terms[index], index))
+    return committed
+
+
+def is_log_damaged(data: Path) -> bool:
+    """Say whether a record is broken that lies too far from the end for a power loss to have torn it."""
+    for path in log_files(data):
+        frames = _frames(path)
+        if sum(1 for _ in _whole_records(frames)) < len(frames) - _CHECKED_RECORDS:
+            return True
+    return False
 
 
 def _last_position(data: Path) -> LogPosition:
     snapshot = LogPosition()
     for path in reversed(log_files(data)):
         entry = None
-        for kind, payload in _last_records(path):
+        for kind, payload in _whole_records(_frames(path, last=_CHECKED_RECORDS)):
             if kind == _ENTRY:
                 fields = _numbers(payload)
                 entry = LogPosition(fields[_ENTRY_TERM], fields[_ENTRY_INDEX])
@@ -56,10 +90,10 @@ def _last_position(data: Path) -> LogPosition:
     return snapshot
 
 
-def _last_records(path: Path) -> Iterator[tuple[int, bytes]]:
+def _whole_records(frames: list[bytes]) -> Iterator[tuple[int, bytes]]:
     """Stops at a torn record, as etcd does when it starts."""
     crc = None
-    for frame in _last_frames(path):
+    for frame in frames:
         try:
             numbers, payload = _parse(frame)
             kind, recorded_crc = numbers[_RECORD_TYPE], numbers[_RECORD_CRC]
@@ -71,10 +105,10 @@ def _last_records(path: Path) -> Iterator[tuple[int, bytes]]:
         yield kind, payload
 
 
-def _last_frames(path: Path) -> list[bytes]:
+def _frames(path: Path, *, last: int | None = None) -> list[bytes]:
     if path.stat().st_size == 0:
         return []
-    spans: deque[tuple[int, int]] = deque(maxlen=_CHECKED_RECORDS)
+    spans: deque[tuple[int, int]] = deque(maxlen=last)
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
         at = 0
         while length := int.from_bytes(content[at : at + 7], "little"):
