@@ -41,6 +41,28 @@ def trace(rig, name, frame=FRAME):
     return rig.client.trace(name, api.TraceRequest(port=1, frame=frame.hex()))
 
 
+def test_a_trace_that_edits_overtake_is_of_the_version_that_then_serves(rig):
+    """Traces and edits queue for the same turn, so an edit ahead may go live while a trace waits."""
+    vni, packet = rig.vni(), {"port": 1, "frame": FRAME.hex()}
+    rig.deploy("edited", vni)
+    answers = []
+    with rig.http() as http, ThreadPoolExecutor(8) as pool:
+
+        def keep_tracing():
+            while not all(edit.done() for edit in edits):
+                answers.append(http.post("/v1/deployments/edited/trace", json=packet))
+
+        def keep_editing(marks):
+            for mark in marks:
+                document = body(vni, mark=mark, size=64 + mark)
+                http.put("/v1/deployments/edited", content=document).raise_for_status()
+
+        edits = [pool.submit(keep_editing, range(first, 16, 4)) for first in range(4)]
+        for each in [*edits, *(pool.submit(keep_tracing) for _ in range(4))]:
+            each.result()
+    assert {answer.json().get("detail") for answer in answers} == {None}
+
+
 def test_a_trace_follows_the_copy_that_is_delivered(rig):
     flooding = samples.running(p4.Assign(p4.Field(p4.STANDARD_METADATA, "mcast_grp"), p4.Const(1)))
     replicas = [{"egress_port": port, "instance": 1} for port in (9, 2)]

@@ -38,7 +38,7 @@ async def sample_drops(
     sampled, dropped = await leader.workers.run(partial(_commonest, encoded, wanted.most_packets), tenant)
     if not dropped:
         return api.DropSamples(sampled=sampled, drops=())
-    snapshot = await snapshot_of(leader, leader.situation(), deployment)
+    snapshot = await snapshot_of(leader, deployment)
     drops = await leader.workers.run(partial(_explain, snapshot, dropped), tenant)
     return api.DropSamples(sampled=sampled, drops=drops)
 

@@ -20,7 +20,7 @@ from tasuki.control.inspection.splits import split_of
 from tasuki.control.leader import Leader
 from tasuki.control.request import read_request
 from tasuki.entries import View
-from tasuki.errors import ConflictError, InputError
+from tasuki.errors import ConflictError, InputError, UnavailableError
 from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
@@ -65,10 +65,9 @@ class Snapshot:
 
 
 async def trace(
-    leader: Leader, situation: Situation, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
+    leader: Leader, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
 ) -> api.Trace:
-    port_of(situation, deployment, packet.port)
-    snapshot = await snapshot_of(leader, situation, deployment)
+    snapshot = await snapshot_of(leader, deployment, port=packet.port)
     return await leader.workers.run(partial(follow, snapshot, packet.port, packet.frame_bytes()), tenant)
 
 
@@ -88,7 +87,20 @@ def port_of(situation: Situation, deployment: Deployment, number: int) -> Port:
     return ports[number]
 
 
-async def snapshot_of(leader: Leader, situation: Situation, deployment: Deployment) -> Snapshot:
+async def snapshot_of(leader: Leader, deployment: Deployment, *, port: int | None = None) -> Snapshot:
+    """Take it of the version that serves, and again of the next if that one is gone before it is whole."""
+    while True:
+        situation = leader.situation()
+        if port is not None:
+            port_of(situation, deployment, port)
+        try:
+            return await _take_snapshot(leader, situation, deployment)
+        except UnavailableError:
+            if serving(leader.situation(), deployment)[1].serial == serving(situation, deployment)[1].serial:
+                raise
+
+
+async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deployment) -> Snapshot:
     current, release = serving(situation, deployment)
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)

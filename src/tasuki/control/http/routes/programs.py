@@ -43,9 +43,7 @@ async def read_registers(
 @router.post("/trace")
 async def trace_packet(name: str, packet: api.TraceRequest, context: Context) -> api.Trace:
     """One packet's way over the routes, entries and registers of this moment. Nothing is sent."""
-    return await inspection.trace(
-        context.leader, context.situation, context.find(name), packet, context.tenant
-    )
+    return await inspection.trace(context.leader, context.find(name), packet, context.tenant)
 
 
 @router.post("/packets", status_code=204)
