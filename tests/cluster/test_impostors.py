@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import os
+import resource
 import socket
+import subprocess
+import sys
 import threading
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -27,6 +30,7 @@ from tasuki.wire.keyring import Keyring, Keys
 from tasuki.wire.p4runtime import relay
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.service import ElectionId
+from tasuki.wire.peers import StrangerError, require_listener
 from tasuki.workload import clos
 from tests.support.strangers import NOBODY, as_stranger, needs_root
 from tests.support.waiting import until
@@ -131,6 +135,54 @@ def test_the_port_of_an_orchestrator_that_is_down_is_not_free(tmp_path, host):
         cluster.start(name)
         with Client.from_state(tmp_path) as client:
             assert client.deployments() == []
+
+
+def test_a_stranger_cannot_hide_a_connection_behind_our_listener():
+    """It binds to a device, takes a connection, and gives the port back before it is asked about."""
+    with as_stranger(), socket.socket() as theirs:
+        theirs.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+        theirs.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        theirs.bind((LOOPBACK, 0))
+        theirs.listen()
+        connection = socket.create_connection(address := theirs.getsockname())
+        accepted, _ = theirs.accept()
+    with connection, accepted, socket.create_server(address), pytest.raises(StrangerError):
+        require_listener(connection)
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+@pytest.mark.parametrize("host", [LOOPBACK, "0.0.0.0", "::"])
+@pytest.mark.parametrize("is_strangers", [False, True])
+def test_the_listener_is_known_where_netlink_is_barred(monkeypatch, host, is_accepted, is_strangers):
+    """As it is in some sandboxes, and by systemd's `RestrictAddressFamilies`."""
+    if host == "::" and not socket.has_dualstack_ipv6():
+        pytest.skip("this machine has no IPv6")
+    monkeypatch.setattr(socket, "AF_NETLINK", socket.AF_UNSPEC)
+    options = {"family": socket.AF_INET6, "dualstack_ipv6": True} if host == "::" else {}
+    with contextlib.ExitStack() as held:
+        with as_stranger() if is_strangers else contextlib.nullcontext():
+            listener = held.enter_context(socket.create_server((host, 0), **options))
+            connection = held.enter_context(socket.create_connection((LOOPBACK, listener.getsockname()[1])))
+            if is_accepted:
+                held.enter_context(listener.accept()[0])
+        with pytest.raises(StrangerError) if is_strangers else contextlib.nullcontext():
+            require_listener(connection)
+
+
+def test_a_process_that_cannot_ask_who_listens_sends_no_secret():
+    """It has run out of descriptors, and so can neither use netlink nor read /proc."""
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with impostor() as (port, _), socket.create_connection((LOOPBACK, port)) as connection:
+        script = (
+            "import resource, socket, sys\n"
+            "from tasuki.wire.peers import require_listener\n"
+            "connection = socket.socket(fileno=int(sys.argv[1]))\n"
+            f"resource.setrlimit(resource.RLIMIT_NOFILE, (3, {limits[1]}))\n"
+            "try:\n    require_listener(connection)\nexcept OSError as error:\n    print(error)\n"
+        )
+        command = [sys.executable, "-c", script, str(connection.fileno())]
+        done = subprocess.run(command, pass_fds=[connection.fileno()], capture_output=True, text=True)
+    assert "is sent no secret" in done.stdout, done.stderr
 
 
 def plant(path):

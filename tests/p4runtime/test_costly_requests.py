@@ -2,20 +2,25 @@
 
 import json
 import re
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 
 import grpc
 import pytest
 from finsy.proto import gnmi, p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
 
 from tasuki import p4
 from tasuki.control.entries import Reading
 from tasuki.control.http.routes.entries import _as_json
+from tasuki.control.p4runtime import batches
 from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.pipeline_configs import load_config
 from tasuki.entries import TableEntry
 from tasuki.errors import InputError
+from tasuki.writes import Written
 from tests.support.p4runtime import (
     INSERT,
     MODIFY,
@@ -28,6 +33,7 @@ from tests.support.p4runtime import (
     exact,
     frame,
 )
+from tests.support.waiting import PATIENCE_S
 from tests.writes.test_large_groups import selecting
 
 TOO_MUCH = ["RESOURCE_EXHAUSTED"]
@@ -180,3 +186,31 @@ async def test_rows_with_large_groups_are_listed_a_few_at_a_time():
     chunks = [chunk async for chunk in _as_json(Reading(1, 0, (schema, rows)))]
     assert len(json.loads(b"".join(chunks))["table_entries"]) == 30
     assert max(map(len, chunks)) < 1 << 20
+
+
+def test_a_controller_that_only_sends_packets_is_not_stopped_by_a_relay(switch):
+    """Each is answered with an error, which it does not read. The relay's confirmations wait behind those."""
+    has_sent_all, packet = threading.Event(), p4r.StreamMessageRequest(packet={"payload": bytes(30_000)})
+
+    def packets():
+        yield from [packet] * 6000
+        has_sent_all.set()
+
+    with connected(switch.rig.cluster.state.path, switch.name) as address, Controller(address) as controller:
+        stream = controller.stub.StreamChannel(packets(), **controller.options)
+        assert has_sent_all.wait(PATIENCE_S)
+        stream.cancel()
+
+
+def test_the_receipt_of_a_batch_takes_little_room_for_its_errors():
+    batch = batches._Batch(100_000, is_atomic=False)
+    for position in range(1, 100_000):
+        batch.reject(position, GRPCError(Status.NOT_FOUND if position % 7 else Status.OUT_OF_RANGE, "why"))
+    progress, repeat = batch.progress(is_done=True), batches._Batch(100_000, is_atomic=False)
+    assert len(progress) < 100_000
+    assert repeat.follow(Written(1, 1, progress=progress))
+    with pytest.raises(GRPCError) as first:
+        batch.report()
+    with pytest.raises(GRPCError) as again:
+        repeat.report()
+    assert again.value.details == first.value.details

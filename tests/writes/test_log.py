@@ -1,11 +1,16 @@
 """The store grows with a deployment's entries and not with its writes, and no tenant can write too fast."""
 
+import asyncio
+
 import pytest
 
+from tasuki.control.entries import _in_steps
+from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import QuotaError
-from tasuki.writes import Rates, rates
+from tasuki.p4 import Call, Masked
+from tasuki.writes import Rates, Repeatable, Write, rates
 from tests.simulator.world import Weather
-from tests.simulator.writes import TABLES, WritingWorld
+from tests.simulator.writes import SCHEMA, TABLES, WritingWorld
 
 CALM = Weather(edits=0, maintenance=0)
 
@@ -46,3 +51,23 @@ def test_a_tenant_that_writes_many_bytes_waits_for_them_and_delays_no_other():
     assert limits.owed_s("greedy", 100.0) == 0
     limits.charge("greedy", 3 * rates.BYTES_PER_S, 100.0)
     assert (limits.owed_s("greedy", 101.0), limits.owed_s("modest", 101.0)) == (2, 0)
+
+
+def test_a_receipt_takes_little_room_for_the_updates_that_were_rejected():
+    """A deployment's last 256 are kept, and a controller that inserts all that it knows gets many errors."""
+    world = WritingWorld(1, CALM)
+    world.settle()
+    world.tick(world._edit)
+    world.settle()
+    writes = world.leader.open(*world.leader.state.deployments)
+    row = TableEntry("t0", (Masked(1, 255),), calls=(Call("set", (1,)),))
+    write = Write([SCHEMA.check(Update(Verb.INSERT, row))] * 20_000, False, Repeatable.of("key", b"sent"))
+
+    def decide():
+        rejections = asyncio.run(_in_steps(writes.decide(write))).rejections
+        return {place: each if place <= 10 else each.code for place, each in rejections.items()}
+
+    first = decide()
+    assert len(first) == 19_999
+    assert sum(map(len, writes.begin_save().values())) < 20_000
+    assert decide() == first

@@ -11,7 +11,9 @@ import ipaddress
 import os
 import socket
 import struct
-from collections.abc import Collection
+import sys
+from collections.abc import Callable, Collection
+from pathlib import Path
 from typing import Any, NamedTuple
 
 Origin = int | str
@@ -24,9 +26,12 @@ _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1
 _TCP_ESTABLISHED, _TCP_SYN_RECV, _TCP_LISTEN = 1, 3, 10
 _NETLINK_HEADER = struct.Struct("=IHH8x")  # length, type, flags
 _QUESTION = struct.Struct("=BB2xI")  # family, protocol, states
-_SOCKET_ID = struct.Struct("!HH16s16s4x8s")  # two ports, two hosts, cookie
+_SOCKET_ID = struct.Struct("!HH16s16s4s8s")  # two ports, two hosts, interface, cookie
+_LOOPBACK_INTERFACE = struct.pack("=I", 1)
+"""Any user may bind a socket to this interface, and a question that names none does not find such a one."""
 _ANY_COOKIE = b"\xff" * 8
 _ANSWER = struct.Struct("=4xH10xxB62xII")  # type, state, uid, inode
+_IPV4_TABLE, _IPV6_TABLE = Path("/proc/net/tcp"), Path("/proc/net/tcp6")
 
 _End = tuple[str, int]
 
@@ -62,14 +67,18 @@ def is_own_user(origin: Origin) -> bool:
 def require_listener(connection: Any, also_trusted: Collection[int] = ()) -> None:
     """Raise OSError if a TCP socket was connected to another user of this machine than ours, root or these.
 
-    Nothing can be said of another machine's users, nor where the kernel keeps such things to itself.
+    Nothing can be said of another machine's users. If nothing can be learnt of this one's, it raises too.
     """
     family, ours, theirs = connection.family, connection.getsockname()[:2], connection.getpeername()[:2]
-    # A connection that still waits to be accepted has had one listener all along, so that is asked for first.
-    listener = _look_up(family, theirs, (ours[0], 0))
-    found = _look_up(family, theirs, ours)
-    if found is None and not (_is_loopback(theirs[0]) and _look_up(family, ours, theirs)):
+    listener, found = _far_end(_look_up, family, ours, theirs)
+    if found is None and not (sys.platform == "linux" and _address(theirs[0]).is_loopback):
         return
+    if found is None and _look_up(family, ours, theirs) is None:  # It does not even show our own end.
+        try:
+            listener, found = _far_end(_look_in_proc, family, ours, theirs)
+        except OSError as error:
+            why = f"The kernel does not say who listens at {theirs[0]}:{theirs[1]}, so it is sent no secret."
+            raise ConnectionRefusedError(f"{why} {error}") from error
     if found and not found.inode:
         found = listener if found.state in (_TCP_ESTABLISHED, _TCP_SYN_RECV) else None
     if found is None:
@@ -78,9 +87,19 @@ def require_listener(connection: Any, also_trusted: Collection[int] = ()) -> Non
         raise StrangerError(f"User {found.user} listens at {theirs[0]}:{theirs[1]}, and is sent no secret.")
 
 
-def _is_loopback(host: str) -> bool:
+def _far_end(
+    look_up: Callable[[int, _End, _End], _Socket | None], family: int, ours: _End, theirs: _End
+) -> tuple[_Socket | None, _Socket | None]:
+    """Find the listener at the far end of a connection, and then the connection's own socket there.
+
+    A connection that still waits to be accepted has had one listener all along, so that is asked for first.
+    """
+    return look_up(family, theirs, (ours[0], 0)), look_up(family, theirs, ours)
+
+
+def _address(host: str | bytes) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
     address = ipaddress.ip_address(host)
-    return (getattr(address, "ipv4_mapped", None) or address).is_loopback
+    return getattr(address, "ipv4_mapped", None) or address
 
 
 def _look_up(family: int, source: _End, target: _End) -> _Socket | None:
@@ -88,7 +107,7 @@ def _look_up(family: int, source: _End, target: _End) -> _Socket | None:
     try:
         hosts = [socket.inet_pton(family, host) for host, _ in (source, target)]
         question = _QUESTION.pack(family, socket.IPPROTO_TCP, 1 << _TCP_ESTABLISHED | 1 << _TCP_LISTEN)
-        question += _SOCKET_ID.pack(source[1], target[1], *hosts, _ANY_COOKIE)
+        question += _SOCKET_ID.pack(source[1], target[1], *hosts, _LOOPBACK_INTERFACE, _ANY_COOKIE)
         length = _NETLINK_HEADER.size + len(question)
         with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as kernel:
             kernel.send(_NETLINK_HEADER.pack(length, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST) + question)
@@ -96,3 +115,27 @@ def _look_up(family: int, source: _End, target: _End) -> _Socket | None:
     except (OSError, struct.error, AttributeError):  # Only Linux has netlink.
         return None
     return _Socket(*found) if kind == _SOCK_DIAG_BY_FAMILY else None
+
+
+def _look_in_proc(_family: int, source: _End, target: _End) -> _Socket | None:
+    """Find what `_look_up` does, in the kernel's lists of all sockets. That is slow, but needs no netlink."""
+    host, peer, listeners = _address(source[0]), _address(target[0]), []
+    for table in [_IPV4_TABLE, _IPV6_TABLE] if _IPV6_TABLE.exists() else [_IPV4_TABLE]:
+        for line in table.read_text().splitlines()[1:]:
+            _, local, remote, state, _, _, _, user, _, inode, *_ = line.split()
+            if not local.endswith(f":{source[1]:04X}"):
+                continue
+            local_host, found = _host_in_proc(local), _Socket(int(state, 16), int(user), int(inode))
+            if found.state == _TCP_LISTEN:
+                if local_host == host or local_host.is_unspecified:
+                    listeners.append((local_host != host, local_host.version != host.version, found))
+            elif (local_host, _host_in_proc(remote), remote[-4:]) == (host, peer, f"{target[1]:04X}"):
+                return found
+    return min(listeners)[-1] if listeners else None  # The one that the kernel would choose.
+
+
+def _host_in_proc(written: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    """Read the host of an address, which is written as words of 32 bits in this machine's byte order."""
+    digits = written.partition(":")[0]
+    words = [int(digits[at : at + 8], 16) for at in range(0, len(digits), 8)]
+    return _address(struct.pack(f"={len(words)}I", *words))

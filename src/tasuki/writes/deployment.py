@@ -456,7 +456,7 @@ class DeploymentWrites:
             self._note_timed_rows(revision, changes[latest.build.lineage])
             self.writes[log.origin_of(latest.build.lineage)] += 1
             if write.repeatable:
-                receipt = Receipt(
+                receipt = Receipt.of(
                     write.repeatable.request, latest.version, revision, rejections, write.progress
                 )
                 self._keep_receipt(write.repeatable.key, receipt)
@@ -474,7 +474,7 @@ class DeploymentWrites:
             return None
         if receipt.request not in (repeatable.request, updates and digest(encode(updates))):
             raise InputError("This Idempotency-Key was already used, for a different request.")
-        return Written(receipt.version, receipt.revision, receipt.rejections, receipt.progress)
+        return Written(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
 
     def note_progress(self, repeatable: Repeatable, progress: bytes, now_s: float) -> None:
         """Keep how far a request has come beyond its entries. No log is compacted for these, so they age."""

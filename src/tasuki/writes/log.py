@@ -7,6 +7,7 @@ A lineage has the number of the version that began it. A version that keeps the 
 log (see `entries/keeping.py`) gets a *branch*, which is a lineage with a number that was never used before.
 """
 
+import zlib
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -15,7 +16,7 @@ from operator import attrgetter
 
 import msgspec
 
-from tasuki.entries import Change, Changes, Kind, Rejection, Space
+from tasuki.entries import Change, Changes, Code, Kind, Rejection, Space
 from tasuki.entries.items import decode_changes, encode
 from tasuki.forwarding.feeds import Record
 
@@ -24,6 +25,7 @@ RECORD_OVERHEAD_BYTES = 128
 _LEAST_COMPACTED_BYTES = 4 << 10
 _MOST_UNCOMPACTED_GROUPS_BYTES = 16 << 20
 _MERGED_CHANGES = 2000
+_EXPLAINED_REJECTIONS = 10
 _revision_of = attrgetter("revision")
 _VERSION_BITS = 32
 
@@ -163,6 +165,9 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a request with an idempotency key was answered. `request` is the digest of what was sent.
 
     A request that does more than write entries keeps in `progress` how far it has come.
+
+    Hundreds are kept, and a batch may have 100,000 rejections. No answer explains more than the first few,
+    so only those are in `rejections`. Of the others only the codes are kept, in `packed_codes`.
     """
 
     request: str
@@ -170,6 +175,38 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     revision: int
     rejections: Mapping[int, Rejection]
     progress: bytes = b""
+    packed_codes: bytes = b""
+
+    @classmethod
+    def of(
+        cls, request: str, version: int, revision: int, rejections: Mapping[int, Rejection], progress: bytes
+    ) -> "Receipt":
+        places = sorted(rejections)
+        explained = {place: rejections[place] for place in places[:_EXPLAINED_REJECTIONS]}
+        codes = {place: rejections[place].code for place in places[_EXPLAINED_REJECTIONS:]}
+        return cls(request, version, revision, explained, progress, pack_codes(codes))
+
+    def all_rejections(self) -> dict[int, Rejection]:
+        unexplained = {code.value: Rejection(code, "") for code in Code}
+        found = dict(self.rejections)
+        for place, code in unpack_codes(self.packed_codes).items():
+            found[place] = unexplained[code]
+        return found
+
+
+def pack_codes(codes: Mapping[int, int]) -> bytes:
+    """Compress the status codes of a request's updates, by their places. None of them is 0."""
+    if not codes:
+        return b""
+    in_order = bytearray(max(codes) + 1)
+    for place, code in codes.items():
+        in_order[place] = code
+    return zlib.compress(in_order, level=1)
+
+
+def unpack_codes(packed: bytes) -> dict[int, int]:
+    in_order = zlib.decompress(packed) if packed else b""
+    return {place: code for place, code in enumerate(in_order) if code}
 
 
 @dataclass(slots=True)

@@ -16,6 +16,7 @@ from functools import partial
 from typing import TypeVar
 
 from tasuki import api
+from tasuki.control.callers import commit_guard
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
@@ -343,6 +344,7 @@ async def write_register(
     pieces_done, request = 0, request or secrets.token_hex(16)
 
     async def order(owner: str, generation: int) -> None:
+        commit_guard()(leader.state)
         once = f"{request} {pieces_done}"
         await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once))
 
@@ -358,9 +360,12 @@ async def write_register(
 
 
 def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:
-    """Yield the writes in parts of at most a page."""
-    step = cells_in_a_page(register.width_bits)
-    for write in writes:
+    """Yield the writes in parts of at most a page, but none that a later one to every cell overwrites."""
+    step, first_that_counts = cells_in_a_page(register.width_bits), 0
+    for position, write in enumerate(writes):
+        if write.cells is None or write.cells == range(register.size):
+            first_that_counts = position
+    for write in writes[first_that_counts:]:
         cells = write.cells or range(register.size)
         for start in range(cells.start, cells.stop, step):
             yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")

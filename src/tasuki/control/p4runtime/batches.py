@@ -18,7 +18,6 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
-from tasuki.control.callers import commit_guard
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime import configs, framing
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
@@ -31,6 +30,7 @@ from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable, Write, Written
+from tasuki.writes.log import pack_codes, unpack_codes
 
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
 _ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC)
@@ -44,9 +44,10 @@ _RESPONSE_BYTES = 256 << 10
 
 
 class _Progress(msgspec.Struct, frozen=True, array_like=True):
-    """What a repeat of a batch must know: the status and the message of each update that was rejected."""
+    """What a repeat of a batch must know: the status of each update that was rejected, and some messages."""
 
-    errors: dict[int, tuple[int, str]]
+    packed_statuses: bytes
+    messages: dict[int, str]
     is_done: bool
 
 
@@ -70,17 +71,17 @@ class _Batch:
 
     def progress(self, *, is_done: bool) -> bytes:
         """Only the first few errors keep their messages, since no answer has those of the others."""
-        errors = {}
-        for count, (position, error) in enumerate(sorted(self._errors.items())):
-            message = calls.shortened(error.message) if count < calls.MOST_EXPLAINED_ERRORS else ""
-            errors[position] = error.status.value, message
-        return msgspec.msgpack.encode(_Progress(errors, is_done))
+        statuses = {position: error.status.value for position, error in self._errors.items()}
+        explained = sorted(self._errors)[: calls.MOST_EXPLAINED_ERRORS]
+        messages = {position: calls.shortened(self._errors[position].message) for position in explained}
+        return msgspec.msgpack.encode(_Progress(pack_codes(statuses), messages, is_done))
 
     def follow(self, written: Written) -> bool:
         """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
         progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
-        for position, (status, message) in progress.errors.items() if progress else ():
-            self.reject(position, GRPCError(Status(status), message))
+        if progress:
+            for position, status in unpack_codes(progress.packed_statuses).items():
+                self.reject(position, GRPCError(Status(status), progress.messages.get(position, "")))
         for position, rejection in written.rejections.items():
             self.reject(position, GRPCError(Status(rejection.code.value), rejection.message))
         return bool(progress and progress.is_done)
@@ -315,7 +316,6 @@ async def _write_registers(switch: Switch, batch: _Batch, request: str) -> None:
         if plan.register:
             by_register.setdefault(plan.register.name, {})[position] = plan.register
     for name, writes in by_register.items():
-        commit_guard()(switch.leader.state)
         try:
             await arrays.write_register(
                 switch.leader, switch.deployment, name, list(writes.values()), request=request

@@ -35,7 +35,8 @@ PATIENCE_S = 30.0
 PROBE_EVERY_S = 1.0
 PROBE_TIMEOUT_S = 3.0
 _RETRY_AFTER_S = 0.1
-_MOST_UNCONFIRMED = 1024
+_MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
+_LONGEST_UNREAD_S = 2.0
 
 Metadata = Mapping[str, str]
 
@@ -91,6 +92,7 @@ class _Session:
     """A controller's stream, which outlasts those to the leaders. None in a queue marks its end.
 
     `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before those.
+    `unread_since_s` is set while a message waits for the controller to read those before it.
     """
 
     bid: bytes | None = None
@@ -101,21 +103,21 @@ class _Session:
     has_ended: bool = False
     name: str = field(default_factory=lambda: secrets.token_hex(16))
     unconfirmed: deque[bytes] = field(default_factory=deque)
+    unconfirmed_bytes: int = 0
     first_unconfirmed: int = 0
+    unread_since_s: float | None = None
     answered_bids: int = 0
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
 
     def confirm(self, next_packet: int) -> None:
         while self.unconfirmed and self.first_unconfirmed < next_packet:
-            self.unconfirmed.popleft()
+            self.unconfirmed_bytes -= len(self.unconfirmed.popleft())
             self.first_unconfirmed += 1
         self.has_room.set()
 
     async def next_request(self) -> bytes | None:
         """Take the controller's next message, and keep it if the next leader would have to hear it."""
-        while len(self.unconfirmed) >= _MOST_UNCONFIRMED:
-            self.has_room.clear()
-            await self.has_room.wait()
+        await self._wait_for_room()
         if self.has_ended or (request := await self.requests.get()) is None:
             self.has_ended = True
             return None
@@ -124,7 +126,30 @@ class _Session:
             self.bid = request
         elif kind == "packet":
             self.unconfirmed.append(request)
+            self.unconfirmed_bytes += len(request)
         return request
+
+    async def pass_on(self, response: bytes) -> None:
+        self.unread_since_s = time.monotonic()
+        try:
+            await self.responses.put(response)
+        finally:
+            self.unread_since_s = None
+
+    async def _wait_for_room(self) -> None:
+        """Wait until another packet-out can be kept.
+
+        Confirmations wait behind all that the controller has not read, and it may not read until it has sent.
+        So for one that has stopped reading, the oldest packet is taken as confirmed.
+        """
+        while len(self.unconfirmed) >= _MOST_UNCONFIRMED or self.unconfirmed_bytes >= _MOST_UNCONFIRMED_BYTES:
+            if self.unread_since_s is not None and time.monotonic() > self.unread_since_s + _LONGEST_UNREAD_S:
+                self.confirm(self.first_unconfirmed + 1)
+                continue
+            self.has_room.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_RETRY_AFTER_S):
+                    await self.has_room.wait()
 
 
 class Relay:
@@ -374,7 +399,7 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
                     session.is_in_place.set()
                     if not is_news:
                         continue
-                await session.responses.put(encoded)
+                await session.pass_on(encoded)
             for helper in helpers:
                 helper.cancel()
     except ExceptionGroup as errors:
