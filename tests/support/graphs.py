@@ -71,7 +71,7 @@ class Graph:
         )
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)
-        bindings = {0: self._binding}
+        bindings, hosts = {0: self._binding}, self._segment_hosts()
         return NodeRoutes(
             "tenant",
             self.generation,
@@ -83,7 +83,16 @@ class Graph:
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
             growth_bytes=self._growth_bytes,
+            segment_hosts=hosts if self._growth_bytes and any(node in each for each in hosts) else (),
         )
+
+    def _segment_hosts(self):
+        hosts = defaultdict(dict)
+        for node, entries in self._entries.items():
+            for action, _, _ in entries:
+                if isinstance(action, Run):
+                    hosts[action.segment][node] = None
+        return tuple(tuple(hosts[segment]) for segment in sorted(hosts))
 
 
 def stateless(generation, *, shares=(1.0,), **options):

@@ -27,6 +27,7 @@ from tasuki.forwarding.machine import (
     NodeMachine,
     Notice,
     Outbox,
+    Rewritten,
     TooBig,
     check_routes,
 )
@@ -83,6 +84,7 @@ __all__ = [
     "Progress",
     "Register",
     "Resume",
+    "Rewritten",
     "Run",
     "SenderRule",
     "TooBig",

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
-from tasuki.forwarding.entries import Entry, Register
+from tasuki.forwarding.entries import Entry, Register, Run
 from tasuki.forwarding.pages import Page
 
 TICK_S = 0.05
@@ -98,8 +98,20 @@ class NodeRoutes:
     """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
     growth_bytes: int = 0
     """The most that the program can add to a packet."""
+    segment_hosts: tuple[tuple[str, ...], ...] = ()
+    """By segment, the switches that may run it. Only they are told, and only if packets can grow."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
+
+    def step_of(self, run: Run) -> int:
+        """Returns how many segments a packet has run before this one, in all its passes."""
+        return run.earlier_passes * len(self.segment_hosts) + run.segment
+
+    def nodes_before(self, step: int) -> tuple[str, ...]:
+        """Returns the nodes that may have made the packets which come to a step."""
+        if not step:
+            return self.ingresses
+        return self.segment_hosts[(step - 1) % len(self.segment_hosts)] if self.segment_hosts else ()
 
 
 @dataclass(frozen=True, slots=True)

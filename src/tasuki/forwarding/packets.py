@@ -56,9 +56,13 @@ MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
 RUN_S_PER_BYTE = 16e-9
 RELEASED = 0
 """The link by which held packets come back into the loop."""
-# Copies of the frames that a segment has made too large for their link, and of those that enter so large that
-# this may happen. The first takes no more once it has so many bytes, and the second may wait until it has.
+# For the frames that a segment has made too large for their link, and for those so large that this may yet
+# happen. The first takes no more once it has so many bytes, and the second may wait until it has.
 GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
+TRACE_BODY = struct.Struct("<QQQ")
+"""What a segment puts in those outlets: the size of a frame that grew, or else the fingerprint that it left
+with; then the fingerprint that it came with, and the port that it came by."""
+_MIXER, _WORD = 0x9E3779B97F4A7C15, (1 << 64) - 1
 _BURST_S, _MOST_SAVED_S = 1.0, 600.0
 PIECE_BYTES = 16 << 10
 """Packets that must wait are kept in *pieces*: batches of about this size at most, from one group each."""
@@ -166,6 +170,7 @@ class Rule:
 
     A group whose exit is None has no path. All the rules of one runner share its `allowance`, without
     which every further copy is excess. One that `may_defer` runs only for `MOST_RUN_S` in a turn.
+    A frame that its runner gives out with more than `large_bytes` leaves a trace in `MAY_GROW_OUTLET`.
     """
 
     sources: frozenset[int]
@@ -175,6 +180,7 @@ class Rule:
     allowance: Allowance | None = None
     may_defer: bool = False
     sheds_excess: bool = False
+    large_bytes: int = LARGEST_PACKET_BYTES
 
 
 @dataclass(frozen=True, slots=True)
@@ -223,6 +229,15 @@ def split_origin(word: int) -> tuple[int, int, int]:
     """Returns the revision, the tag and the group."""
     revision, place = divmod(word, REVISIONS)
     return revision, *divmod(place, 1 << ORIGIN_SHIFT)
+
+
+def fingerprint(frame: bytes) -> int:
+    """Returns a hash of all of a frame's bytes. Only a sender that means to can make two of them equal."""
+    state = len(frame)
+    for start in range(0, len(frame), 8):
+        product = (state ^ int.from_bytes(frame[start : start + 8], "little") ^ _MIXER) * _MIXER
+        state = product >> 64 ^ product & _WORD
+    return state
 
 
 def record(tag: int, packet: bytes) -> bytes:
@@ -463,7 +478,8 @@ class PacketLoop:
                 is_allowed = allowance and allowance.spend(size_bytes, self._clock(), is_copy=number > 0)
                 if number and not is_allowed:
                     mark, started_s = EXCESS, self._cpu_clock()
-            self._leave_segment(tag, rule, port, carried_bytes, _Packet(frame, mark, packet.revision))
+            leaving = _Packet(frame, mark, packet.revision)
+            self._leave_segment(tag, rule, port, carried_bytes, leaving, came=packet.frame)
             if not runner.waiting_copies:
                 break
             if mark and self.excess_s + self._cpu_clock() - started_s > MOST_EXCESS_S:
@@ -476,7 +492,7 @@ class PacketLoop:
             self.excess_s += self._cpu_clock() - started_s
 
     def _leave_segment(
-        self, tag: int, rule: Rule, port: int | None, carried_bytes: int, packet: _Packet
+        self, tag: int, rule: Rule, port: int | None, carried_bytes: int, packet: _Packet, *, came: bytes
     ) -> None:
         self._counts[tag, Event.RAN] += 1
         self._sample(tag, SAMPLE_DROP if port is None else port, packet.frame)
@@ -489,11 +505,14 @@ class PacketLoop:
         else:
             self._leave(tag, port, exit_ := rule.exits[port], packet)
             if exit_ and len(packet.frame) > exit_.most_bytes:
-                self._copy_grown(tag, packet.frame)
+                if GROWN_OUTLET not in self.outlets or len(self.outlets[GROWN_OUTLET][0]) < COPIED_BYTES:
+                    self._trace(tag, rule, GROWN_OUTLET, len(packet.frame), came)
+            elif exit_ and len(packet.frame) > rule.large_bytes:
+                self._trace(tag, rule, MAY_GROW_OUTLET, fingerprint(packet.frame), came)
 
-    def _copy_grown(self, tag: int, frame: bytes) -> None:
-        if GROWN_OUTLET not in self.outlets or len(self.outlets[GROWN_OUTLET][0]) < COPIED_BYTES:
-            self._append(tag, 0, Exit(GROWN_OUTLET, tag), _Packet(frame[-LARGEST_PACKET_BYTES:], 0))
+    def _trace(self, tag: int, rule: Rule, outlet: int, outcome: int, came: bytes) -> None:
+        body = TRACE_BODY.pack(outcome, fingerprint(came), rule.in_port)
+        self._append(tag, 0, Exit(outlet, tag), _Packet(body, 0))
 
     def _leave(self, tag: int, group: int, exit_: Exit | None, packet: _Packet) -> None:
         if exit_ is None:

@@ -188,9 +188,20 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         },
         senders=_sender_rules(state) if node in generation.invited else (),
         growth_bytes=chain.greatest_growth_bytes,
+        segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
         awaits_machine_code=bool(bindings) and _awaits_machine_code(state, release, generation),
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
+
+
+@cached_while_alive
+def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str, ...], ...]:
+    hosts: list[set[str]] = [set() for _ in release.chain.segments]
+    for node, entries in generation.routing.entries.items():
+        for entry in entries:
+            if isinstance(entry.action, Run):
+                hosts[entry.action.segment].add(node)
+    return tuple(tuple(sorted(each)) for each in hosts)
 
 
 def _awaits_machine_code(state: State, release: Release, generation: Generation) -> bool:

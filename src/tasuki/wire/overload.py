@@ -8,7 +8,8 @@ A node may also fall behind because other nodes have taken its machine's cores. 
 anyone's, and need not pass this node at all. So it tells its machine's supervisor, whose *relay* makes one
 notice of all that it hears, and sends that to every endpoint.
 
-A switch tells the same sockets of packets that have grown too large: see `tasuki.emulator.node.grown`.
+Reports of packets that have grown too large go the same way, also to switches: see
+`tasuki.emulator.node.grown`.
 """
 
 import asyncio
@@ -29,10 +30,9 @@ EVERY_DEPLOYMENT = ""
 
 # When it was sent, by the wall clock, how long the queue had stood, and the severity. The deployment follows.
 _NOTICE = struct.Struct("!ddB")
-# In place of a severity, for a `GrownPacket`: its numbers and its deployment's length, and then the rest.
-_GROWN, _GROWN_HEAD = 0xFF, struct.Struct("!HHH")
-_LONGEST_ENDING_BYTES = 2048
-_LARGEST_DATAGRAM_BYTES = 1024 + _LONGEST_ENDING_BYTES
+# In place of a severity, for a `GrownPacket`: its numbers, and then its deployment.
+_GROWN, _GROWN_HEAD = 0xFF, struct.Struct("!IQII")
+_LARGEST_DATAGRAM_BYTES = 1024
 _BUFFER_BYTES = 4 << 20
 # An older notice is taken for a replay. This leaves room for clocks that differ.
 _GOOD_FOR_S = 10.0
@@ -52,12 +52,13 @@ class Severity(enum.IntEnum):
 
 
 class GrownPacket(NamedTuple):
-    """`port` is the one that it came in on, and it would have passed with `surplus_bytes` fewer."""
+    """A packet as it came to a `step`, by a `port`. It would have passed with `surplus_bytes` fewer."""
 
     deployment: str
+    step: int
+    fingerprint: int
     port: int
     surplus_bytes: int
-    ending: bytes
 
 
 class Notices(NamedTuple):
@@ -73,16 +74,14 @@ def send_notice(
     _send(directory, endpoints, _encode(directory, deployment.encode(), severity, stood_s))
 
 
-def send_grown(directory: Directory, endpoints: Iterable[str], packet: GrownPacket) -> None:
-    name = packet.deployment.encode()
-    head = _GROWN_HEAD.pack(packet.port, max(packet.surplus_bytes, 1), len(name))
-    body = head + name + packet.ending[-_LONGEST_ENDING_BYTES:]
-    _send(directory, endpoints, _encode(directory, body, _GROWN, 0))
+def send_grown(directory: Directory, nodes: Iterable[str], packet: GrownPacket) -> None:
+    head = _GROWN_HEAD.pack(packet.step, packet.fingerprint, packet.port, max(packet.surplus_bytes, 1))
+    _send(directory, nodes, _encode(directory, head + packet.deployment.encode(), _GROWN, 0))
 
 
-def _send(directory: Directory, endpoints: Iterable[str], datagram: bytes) -> None:
-    for endpoint in filter(directory.nodes.__contains__, endpoints):
-        address = directory.nodes[endpoint].link
+def _send(directory: Directory, nodes: Iterable[str], datagram: bytes) -> None:
+    for node in filter(directory.nodes.__contains__, nodes):
+        address = directory.nodes[node].link
         with contextlib.suppress(OSError):
             _sender(address.family).sendto(datagram, (address.host, address.port))
 
@@ -95,9 +94,9 @@ def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
             _sender(socket.AF_UNIX).sendto(datagram, _relay_name(machine))
 
 
-def notice_socket(directory: Directory, endpoint: str) -> socket.socket:
-    """Returns the socket in which an endpoint's notices wait until they are taken."""
-    address = directory.nodes[endpoint].link
+def notice_socket(directory: Directory, node: str) -> socket.socket:
+    """Returns the socket in which a node's notices wait until they are taken."""
+    address = directory.nodes[node].link
     sock = _new_socket(address.family)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
     sock.bind((address.host, address.port))
@@ -127,9 +126,7 @@ def take_notices(directory: Directory, sock: socket.socket) -> Notices:
 
 
 def _decode_grown(body: bytes) -> GrownPacket:
-    port, surplus_bytes, name_bytes = _GROWN_HEAD.unpack_from(body)
-    rest = body[_GROWN_HEAD.size :]
-    return GrownPacket(rest[:name_bytes].decode(), port, surplus_bytes, rest[name_bytes:])
+    return GrownPacket(body[_GROWN_HEAD.size :].decode(), *_GROWN_HEAD.unpack_from(body))
 
 
 class OverloadRelay:

@@ -74,6 +74,7 @@ def drive(loop, seed):
                     draw_exits(random),
                     random.choice([None, *runners]),
                     2,
+                    large_bytes=(0xFFFF, 0, 50)[seed % 3],
                 )
                 loop.set_rule(tag, rule if random.random() < 0.9 else None)
                 loop.set_sampled(random.choice(TAGS), random.random() < 0.4)

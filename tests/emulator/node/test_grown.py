@@ -1,15 +1,16 @@
 """A packet that its program makes too large is answered, and those that fit are still carried."""
 
+from dataclasses import replace
+
 from scapy.layers.inet import ICMP, IP, TCP, IPerror, TCPerror
 from scapy.layers.l2 import Ether
 
 from tasuki import p4
-from tasuki.emulator.engine import Segment
-from tasuki.emulator.node.grown import MOST_REMEMBERED_FRAMES, RecentFrames
-from tasuki.fabric import Port
-from tasuki.forwarding import MayGrow
+from tasuki.emulator.engine import Segment, fingerprint
+from tasuki.emulator.node.grown import MOST_REMEMBERED_FRAMES, Memory
+from tasuki.forwarding import Binding, Deliver, Forward, Ingress, Run
 from tasuki.forwarding.packets import record
-from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
+from tests.support.graphs import TENANT_MTU_BYTES, VNI, Graph, stateless
 from tests.support.network import datagram
 from tests.support.programs import samples
 from tests.support.waiting import until
@@ -22,14 +23,18 @@ def tunnel_segment(_binding, _cells):
     """Wraps the frames whose first byte is 2, and overwrites the start of every frame."""
     wrap = p4.If(p4.op("==", p4.Field("first", "byte"), 2), (p4.SetValid("outer"),))
     body = (wrap, p4.Assign(p4.Field("first", "byte"), p4.Const(6)), p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))
+    return segment_of(body, samples.header("first", byte=8))
+
+
+def segment_of(body, parsed):
     standard = samples.program().headers[p4.STANDARD_METADATA]
-    headers = (standard, samples.header("first", byte=8), samples.header("outer", bytes=8 * TUNNEL_BYTES))
+    headers = (standard, parsed, samples.header("outer", bytes=8 * TUNNEL_BYTES))
     program = p4.Program(
         headers={header.name: header for header in headers},
-        parser=p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("first"),))}),
+        parser=p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract(parsed.name),))}),
         ingress=samples.pipeline(samples.step("all", *body)),
         egress=p4.Pipeline(),
-        deparser=("outer", "first"),
+        deparser=("outer", parsed.name),
     )
     segment = Segment(program)
     return segment.bind(segment.load_bank(p4.Entries()))
@@ -53,21 +58,70 @@ async def test_only_the_sender_of_a_packet_that_grew_is_answered_and_with_an_mtu
     await until(lambda: rig.counts() == {"entered": 4, "delivered": 3, "too_big": 1})
 
 
+def hiding_segment(_binding, _cells):
+    """Overwrites the source port, but for its last bit, as a NAT might. It passes frames on by port 0."""
+    port = p4.Field("front", "port")
+    body = (p4.Assign(port, p4.op("&", port, 1)), p4.Assign(p4.EGRESS_SPEC, p4.Const(0)))
+    return segment_of(body, samples.header("front", before=8 * 34, port=16))
+
+
+def wrapping_segment(_binding, _cells):
+    """Wraps the frames whose source port is 1, and clears that."""
+    port = p4.Field("front", "port")
+    wrap = p4.If(p4.op("==", port, 1), (p4.SetValid("outer"),))
+    body = (wrap, p4.Assign(port, p4.Const(0)), p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))
+    return segment_of(body, samples.header("front", before=8 * 34, port=16))
+
+
+def two_segments(binding, cells):
+    return (hiding_segment if binding.segment == "first" else wrapping_segment)(binding, cells)
+
+
+def from_two_ports(**options):
+    """Each port's frames run the first segment on a switch of their own, and meet at the second, on b."""
+    graph = Graph(1, growth_bytes=TUNNEL_BYTES, **options)
+    out = graph.add("d", Forward(), {0: (graph.add("east", Deliver(2)),)})
+    second = graph.add("b", Run(1), {2: (out,)})
+    for port, endpoint, switch in [(1, "west", "a"), (2, "east", "d")]:
+        first = graph.add(switch, Run(0, port), {0: (second,)})
+        graph.add(endpoint, Ingress(port, (1.0,)), {0: (first,)})
+    bindings = {0: Binding("first", "bank1", ()), 1: Binding("second", "bank1", ())}
+    return {node: replace(routes, bindings=bindings) for node, routes in graph.routes().items()}
+
+
+def answers(rig):
+    """The VNI and the quoted source port of each."""
+    frames = ((int.from_bytes(each[4:7]), Ether(each[8:])) for each in rig.received)
+    return sorted((vni, frame[TCPerror].sport) for vni, frame in frames if TCPerror in frame)
+
+
+async def test_just_the_frames_that_grew_are_answered_though_the_program_hid_what_set_them_apart(start_rig):
+    rig = await start_rig(segments=two_segments)
+    await rig.flip(from_two_ports(deliver_to=rig.deliver_to))
+    east = rig.directory.nodes["east"].vxlan
+    with rig.stopped("b"):  # Every frame is remembered before the first report.
+        for port in range(1000, 1020):
+            rig.send(frame_to(PLAIN, port, TENANT_MTU_BYTES))
+            fitting = frame_to(PLAIN, 2 * port, TENANT_MTU_BYTES)
+            rig.host.sendto(datagram(VNI + 1, fitting), (east.host, east.port))
+        await until(lambda: rig.counts()["entered"] == 40)
+    await until(lambda: len(rig.received) >= 40)
+    assert answers(rig) == [(VNI, port) for port in range(1001, 1020, 2)]
+
+
 def remembering(frames):
-    recent = RecentFrames()
+    memory = Memory(lambda frame: (fingerprint(frame), frame))
     for frame in frames:
-        recent.remember(MayGrow(Port(1, "west", VNI), record(0, frame), 1))
-    return recent
+        memory.remember(record(0, frame), 1)
+    return memory
 
 
-def test_frames_that_end_alike_each_have_their_turn():
-    frames = [bytes([number]) + bytes(99) for number in (1, 2, 3)]
-    recent = remembering(frames)
-    assert {recent.original_of(b"rewritten" + bytes(99)) for _ in frames} == set(frames)
-    assert recent.original_of(b"another endpoint's") is None
+def test_a_frame_is_found_as_often_as_it_was_sent():
+    memory = remembering([b"twice", b"once", b"twice"])
+    assert [memory.take(fingerprint(b"twice")) for _ in range(3)] == [b"twice", b"twice", None]
 
 
 def test_only_so_many_frames_are_remembered():
     frames = [number.to_bytes(4) * 25 for number in range(MOST_REMEMBERED_FRAMES + 1)]
-    recent = remembering(frames)
-    assert [recent.original_of(frame) for frame in frames[:2]] == [None, frames[1]]
+    memory = remembering(frames)
+    assert [memory.take(fingerprint(frame)) for frame in frames[:2]] == [None, frames[1]]

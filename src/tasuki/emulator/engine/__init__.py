@@ -16,7 +16,7 @@ native                   the C behind them
 ```
 """
 
-from tasuki.emulator.engine._native import count_ticks, make_packets, note_progress, sift_packets
+from tasuki.emulator.engine._native import count_ticks, fingerprint, make_packets, note_progress, sift_packets
 from tasuki.emulator.engine.datagrams import (
     connected_socket,
     listening_socket,
@@ -53,6 +53,7 @@ __all__ = [
     "SegmentImage",
     "connected_socket",
     "count_ticks",
+    "fingerprint",
     "listening_socket",
     "make_packets",
     "note_progress",

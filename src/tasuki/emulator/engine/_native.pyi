@@ -88,7 +88,7 @@ class Loop:
         most_bytes: int,
         may_defer: bool = False,
         sheds_excess: bool = False,
-        growth_bytes: int = 0,
+        large_bytes: int = ...,
         /,
     ) -> None: ...
     def begin_turn(self) -> None: ...
@@ -144,6 +144,7 @@ def collect_cells(values: mmap, marks: memoryview, value_bytes: int, mark: int, 
 def apply_cells(values: mmap, marks: memoryview, value_bytes: int, records: bytes, replace: bool, /) -> bool:
     """Returns False, and changes nothing, if the records do not fit."""
 
+def fingerprint(frame: bytes, /) -> int: ...
 def divide_batch(records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
     """See `divide` of `tasuki.forwarding.packets.PacketLoop`, and for the next its `readdress`."""
 

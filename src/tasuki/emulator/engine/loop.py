@@ -34,14 +34,15 @@ class NativeLoop:
         machine = rule.runner.machine if rule.runner else None
         if machine and rule.allowance:
             machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s, rule.allowance.packet_s)
-        sources, exits, flags = _words(rule.sources), _exits(rule.exits), (rule.may_defer, rule.sheds_excess)
-        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *flags)
+        sources, exits = _words(rule.sources), _exits(rule.exits)
+        limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
+        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits)
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._earlier_counts += self._loop.remove(_VNI_KEY | vni)
         if rule is not None:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
-            limits = rule.too_big, rule.most_bytes, False, False, rule.growth_bytes
+            limits = rule.too_big, rule.most_bytes, False, False, rule.most_bytes - rule.growth_bytes
             self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, *limits)
 
     def keep_strays(self, room_bytes: int, /) -> None:

@@ -17,7 +17,7 @@ from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
-from tasuki.emulator.node.grown import GrownReporter
+from tasuki.emulator.node.grown import GrownTracer
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
@@ -39,6 +39,7 @@ from tasuki.forwarding import (
     Page,
     Progress,
     Register,
+    Rewritten,
     SenderRule,
 )
 from tasuki.forwarding.cpu_port import PacketsIn
@@ -86,7 +87,7 @@ class Node:
         )
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
-        self._grown = GrownReporter()
+        self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
         self.cpu_ports = CpuPorts(self._count_unfetched)
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
@@ -134,6 +135,7 @@ class Node:
         with self._locked():
             self._links.close()
             self.cpu_ports.close()
+            self._grown.close()
             if self._hosts:
                 self._hosts.close()
 
@@ -179,6 +181,7 @@ class Node:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""
         with self.exclusive():
             self._machine.install(routes)
+            self._grown.expect(routes)
             self._follow_ports()
 
     def remove(self, generation: int) -> None:
@@ -217,7 +220,6 @@ class Node:
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
-        self._grown.forget(deployment)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Says who may send on which VNIs. Raises InputError if the rules cannot be followed here."""
@@ -343,6 +345,7 @@ class Node:
         return self._machine.counts()
 
     def _follow_ports(self) -> None:
+        self._grown.forget_unrouted()
         if self._hosts:
             self._hosts.follow_ports()
 
@@ -434,7 +437,9 @@ class Node:
         elif isinstance(notice, Invited):
             self._open_invited_ports(notice.generation)
         elif isinstance(notice, Grown):
-            self._grown.report(self._directory, notice, time.monotonic())
+            self._grown.report(notice, time.monotonic())
+        elif isinstance(notice, Rewritten):
+            self._grown.remember(notice)
         elif isinstance(notice, PacketsIn):
             self.cpu_ports.put(notice)
         elif self._hosts:

@@ -1,88 +1,196 @@
 """Answers packets that their program has made too large for a link.
 
 Whether a packet grows is up to the program and its entries, so all that fit on arrival are let in. The switch
-that has to drop one cannot answer it: it no longer has the frame as it was sent, which ICMP must quote. So an
-endpoint remembers the latest frames that may yet grow too large, and the switch sends it the end of the one
-that did. A program changes only the front of a frame, so the longest common ending picks the original out.
+that has to drop one cannot answer it: earlier segments have rewritten the frame that ICMP must quote, and a
+packet carries nothing that would name it. So it is traced back, by fingerprints of its bytes.
+
+- An endpoint remembers its latest large frames.
+- A switch remembers the fingerprints of each large frame as it left a segment, and as it came in.
+- The switch that drops one reports the fingerprint that it came in with to the hosts of the segment before.
+  The one that made that frame reports what it made it from, and so on back to the endpoints.
+
+So the frame that is answered is one from which the program made the very bytes that went on to be dropped.
+Each is answered once, however many of its copies have grown.
 """
 
-from collections import deque
-from dataclasses import dataclass, field
+import asyncio
+import socket
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from typing import Generic, TypeVar
 
-from tasuki.forwarding import Grown, MayGrow
-from tasuki.forwarding.packets import Allowance, split_records
+import structlog
+
+from tasuki.emulator.engine import fingerprint
+from tasuki.emulator.node.icmp import answer_too_big
+from tasuki.fabric import Port
+from tasuki.forwarding import Grown, MayGrow, NodeMachine, NodeRoutes, Rewritten
+from tasuki.forwarding.packets import TRACE_BODY, Allowance, split_records
 from tasuki.wire.directory import Directory
-from tasuki.wire.overload import GrownPacket, send_grown
+from tasuki.wire.overload import GrownPacket, notice_socket, send_grown, take_notices
 
 MOST_REMEMBERED_FRAMES, MOST_REMEMBERED_BYTES = 8192, 12 << 20
-_SHORTEST_MATCH_SHARE = 0.25
 # A host sends again what it has heard nothing of, so some may go unanswered when there are very many.
 _REPORTS_PER_S = 250
+# One memory's searches get a twentieth of the time, of which they can save up a few seconds' worth.
+_SEARCH_SHARE, _SAVED_FOR_S = 0.05, 4.0
+# No search takes longer by itself. The rest was a collection of the whole process's garbage.
+_LONGEST_SEARCH_S = 0.04
 
+_Original = TypeVar("_Original")
 
-class GrownReporter:
-    """A switch's side."""
-
-    def __init__(self) -> None:
-        self._allowances: dict[str, Allowance] = {}
-
-    def report(self, directory: Directory, grown: Grown, now: float) -> None:
-        routes = grown.routes
-        allowance = self._allowances.setdefault(routes.deployment, Allowance(_REPORTS_PER_S, 0))
-        for _, frame in split_records(grown.records):
-            if not allowance.spend(0, now):
-                return
-            # It must pass every later link too, with however many bytes are carried there.
-            surplus_bytes = len(frame) - routes.tenant_mtu_bytes
-            packet = GrownPacket(routes.deployment, grown.in_port, surplus_bytes, frame)
-            send_grown(directory, routes.ingresses, packet)
-
-    def forget(self, deployment: str) -> None:
-        self._allowances.pop(deployment, None)
+_log = structlog.get_logger()
 
 
 @dataclass(slots=True)
-class _Lot:
-    """Most lots are never looked at, so their frames are parted only when they first are."""
+class _Lot(Generic[_Original]):
+    """Most lots are never looked at, so each is indexed only when it first is."""
 
-    batch: MayGrow
-    frames: list[bytes] = field(default_factory=list)
+    records: bytes
+    packets: int
+    originals: dict[int, list[_Original]] | None = None
 
 
-class RecentFrames:
-    """One port's latest frames that may grow too large."""
+class Memory(Generic[_Original]):
+    """What the latest large frames at one place were made from. `read` gives a record's fingerprint too."""
 
-    def __init__(self) -> None:
-        self._lots: deque[_Lot] = deque()
-        self._frame_count = self._size_bytes = self._searches = 0
+    def __init__(self, read: Callable[[bytes], tuple[int, _Original]]) -> None:
+        self._read = read
+        self._lots: deque[_Lot[_Original]] = deque()
+        self._packets = self._size_bytes = 0
+        self._searched_until = 0.0
 
-    def remember(self, batch: MayGrow) -> None:
-        self._lots.append(_Lot(batch))
-        self._frame_count += batch.packets
-        self._size_bytes += len(batch.records)
-        while self._frame_count > MOST_REMEMBERED_FRAMES or self._size_bytes > MOST_REMEMBERED_BYTES:
-            oldest = self._lots.popleft().batch
-            self._frame_count -= oldest.packets
+    def remember(self, records: bytes, packets: int) -> None:
+        self._lots.append(_Lot(records, packets))
+        self._packets += packets
+        self._size_bytes += len(records)
+        while self._packets > MOST_REMEMBERED_FRAMES or self._size_bytes > MOST_REMEMBERED_BYTES:
+            oldest = self._lots.popleft()
+            self._packets -= oldest.packets
             self._size_bytes -= len(oldest.records)
 
-    def original_of(self, ending: bytes) -> bytes | None:
-        """Returns the frame that ends most like this. Where several do, each has its turn."""
-        best: list[bytes] = []
-        common = ending[-round(len(ending) * _SHORTEST_MATCH_SHARE) :]
-        longer = ending[-len(common) - 1 :]
+    def take(self, wanted: int) -> _Original | None:
+        """Returns and forgets the latest with this fingerprint, unless searches have used up their time."""
+        if self._searched_until > (now := time.monotonic()):
+            return None
+        started_s = time.thread_time()
+        found = next(filter(None, (originals.get(wanted) for originals in self._newest_first())), None)
+        spent_s = min(time.thread_time() - started_s, _LONGEST_SEARCH_S)
+        self._searched_until = max(self._searched_until, now - _SAVED_FOR_S) + spent_s / _SEARCH_SHARE
+        return found.pop() if found else None
+
+    def _newest_first(self) -> Iterator[Mapping[int, list[_Original]]]:
         for lot in reversed(self._lots):
-            lot.frames = lot.frames or [frame for _, frame in split_records(lot.batch.records)]
-            for frame in lot.frames:
-                if len(longer) > len(common) and frame.endswith(longer):
-                    common, best = _common_ending(frame, ending), []
-                    longer = ending[-len(common) - 1 :]
-                if frame.endswith(common):
-                    best.append(frame)
-        self._searches += 1
-        return best[self._searches % len(best)] if best else None
+            if lot.originals is None:
+                lot.originals = {}
+                for _, body in split_records(lot.records):
+                    key, original = self._read(body)
+                    lot.originals.setdefault(key, []).append(original)
+            yield lot.originals
 
 
-def _common_ending(first: bytes, second: bytes) -> bytes:
-    size = min(len(first), len(second))
-    difference = int.from_bytes(first[-size:], "little") ^ int.from_bytes(second[-size:], "little")
-    return first[len(first) - size + (difference.bit_length() + 7) // 8 :]
+class GrownTracer:
+    """A switch's side. `turn` takes the datapath's lock, and so brings the newest records out of the loop."""
+
+    def __init__(
+        self,
+        node: str,
+        directory: Directory,
+        machine: NodeMachine,
+        turn: Callable[[], AbstractContextManager[None]],
+    ) -> None:
+        self._node, self._directory, self._machine, self._turn = node, directory, machine, turn
+        self._allowances: dict[str, Allowance] = {}
+        self._memories: dict[tuple[str, int], Memory[tuple[int, int]]] = {}  # By deployment and step.
+        self._socket: socket.socket | None = None
+
+    def close(self) -> None:
+        if self._socket:
+            asyncio.get_running_loop().remove_reader(self._socket)
+            self._socket.close()
+
+    def expect(self, routes: NodeRoutes) -> None:
+        """Starts to listen for reports, if these routes can bring any."""
+        if self._socket or not routes.segment_hosts:
+            return
+        try:
+            self._socket = notice_socket(self._directory, self._node)
+        except OSError as error:
+            _log.warning("packets that grow too large will get no ICMP", reason=str(error))
+        else:
+            asyncio.get_running_loop().add_reader(self._socket, self._trace_back, self._socket)
+
+    def forget_unrouted(self) -> None:
+        """Gives up what it has of the deployments that have left this switch."""
+        is_routed = self._machine.routes_of
+        self._allowances = {name: each for name, each in self._allowances.items() if is_routed(name)}
+        self._memories = {key: each for key, each in self._memories.items() if is_routed(key[0])}
+
+    def remember(self, rewritten: Rewritten) -> None:
+        key = rewritten.deployment, rewritten.step
+        if key not in self._memories:
+            self._memories[key] = Memory(_read_rewritten)
+        self._memories[key].remember(rewritten.records, rewritten.packets)
+
+    def report(self, grown: Grown, now: float) -> None:
+        routes = grown.routes
+        allowance = self._allowances.setdefault(routes.deployment, Allowance(_REPORTS_PER_S, 0))
+        for _, body in split_records(grown.records):
+            if not allowance.spend(0, now):
+                return
+            size_bytes, came_as, port = TRACE_BODY.unpack(body)
+            # It must pass every later link too, with however many bytes are carried there.
+            surplus_bytes = size_bytes - routes.tenant_mtu_bytes
+            self._send([routes], GrownPacket(routes.deployment, grown.step, came_as, port, surplus_bytes))
+
+    def _trace_back(self, sock: socket.socket) -> None:
+        if not (packets := take_notices(self._directory, sock).grown):
+            return
+        with self._turn():
+            pass  # No packet need wait for the search.
+        for packet in packets:
+            memory = self._memories.get((packet.deployment, packet.step - 1))
+            if memory and (original := memory.take(packet.fingerprint)):
+                came_as, port = original
+                earlier = packet._replace(step=packet.step - 1, fingerprint=came_as, port=port)
+                self._send(self._machine.routes_of(packet.deployment), earlier)
+
+    def _send(self, generations: Iterable[NodeRoutes], packet: GrownPacket) -> None:
+        nodes: set[str] = set()
+        for routes in generations:
+            nodes.update(routes.nodes_before(packet.step))
+        send_grown(self._directory, nodes, packet)
+
+
+def _read_rewritten(body: bytes) -> tuple[int, tuple[int, int]]:
+    left_as, came_as, port = TRACE_BODY.unpack(body)
+    return left_as, (came_as, port)
+
+
+class GrownAnswerer:
+    """An endpoint's side."""
+
+    def __init__(self) -> None:
+        self._memories: defaultdict[tuple[str, Port], Memory[bytes]] = defaultdict(
+            lambda: Memory(lambda frame: (fingerprint(frame), frame))
+        )
+
+    def remember(self, deployment: str, batch: MayGrow) -> None:
+        self._memories[deployment, batch.port].remember(batch.records, batch.packets)
+
+    def keep_only(self, deployments_by_vni: Mapping[int, str]) -> None:
+        for deployment, port in list(self._memories):
+            if deployments_by_vni.get(port.vni) != deployment:
+                del self._memories[deployment, port]
+
+    def answer(self, packet: GrownPacket) -> tuple[Port, bytes] | None:
+        """Returns the ICMP and its port, if the packet came in here and is IP."""
+        for (deployment, port), memory in self._memories.items():
+            is_its_port = deployment == packet.deployment and port.port == packet.port
+            if is_its_port and (frame := memory.take(packet.fingerprint)):
+                icmp = answer_too_big(frame, len(frame) - packet.surplus_bytes)
+                return (port, icmp) if icmp else None
+        return None

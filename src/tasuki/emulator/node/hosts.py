@@ -15,7 +15,7 @@ from contextlib import AbstractContextManager
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
 from tasuki.emulator.engine import connected_socket, send_datagrams
-from tasuki.emulator.node.grown import RecentFrames
+from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
@@ -24,14 +24,10 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.packets import record, split_records, vxlan_header
-from tasuki.p4 import PASS_PORT
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
-
-# One port's grown packets get a twentieth of the time, of which they can save up a few seconds' worth.
-_SEARCH_SHARE, _SAVED_FOR_S = 0.05, 4.0
 
 _socket_to = functools.lru_cache(maxsize=256)(connected_socket)
 
@@ -58,8 +54,7 @@ class Hosts:
         self._has_left = False
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}
-        self._recent: dict[Port, RecentFrames] = {}
-        self._searched_until: dict[Port, float] = {}
+        self._grown = GrownAnswerer()
         self._deliveries: dict[int, Port] = {}
         self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
         self._measured_at = time.monotonic()
@@ -108,10 +103,7 @@ class Hosts:
             self._set_policer(vni)
         deployments = {vni: policer.deployment for vni, policer in self._policers.items()}
         if deployments != self._deployments and not self._has_left:
-            for port in list(self._recent):
-                if deployments.get(port.vni) != self._deployments.get(port.vni):
-                    del self._recent[port]
-                    self._searched_until.pop(port, None)
+            self._grown.keep_only(deployments)
             has_new_ports = not deployments.keys() <= self._deployments.keys()
             self._deployments = deployments
             self._intake.steer(deployments)
@@ -149,7 +141,7 @@ class Hosts:
     def send(self, notice: Delivery | TooBig | MayGrow) -> None:
         if isinstance(notice, MayGrow):
             if notice.port.vni in self._deployments:
-                self._recent.setdefault(notice.port, RecentFrames()).remember(notice)
+                self._grown.remember(self._deployments[notice.port.vni], notice)
         elif isinstance(notice, TooBig):
             answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
             _send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
@@ -232,20 +224,8 @@ class Hosts:
     def _answer_grown(self, packets: list[GrownPacket]) -> None:
         with self._turn():
             pass  # That brings the newest frames out of the loop. No packet need wait for the search.
-        for packet in packets:
-            for port in self._recent:
-                if self._deployments[port.vni] == packet.deployment and packet.port in (port.port, PASS_PORT):
-                    self._answer_from(port, packet)
-
-    def _answer_from(self, port: Port, packet: GrownPacket) -> None:
-        if self._searched_until.get(port, 0) > (now := time.monotonic()):
-            return
-        started_s = time.thread_time()
-        frame = self._recent[port].original_of(packet.ending)
-        if frame and (answer := answer_too_big(frame, len(frame) - packet.surplus_bytes)):
-            _send(port, record(0, answer))
-        earliest = max(self._searched_until.get(port, 0), now - _SAVED_FOR_S)
-        self._searched_until[port] = earliest + (time.thread_time() - started_s) / _SEARCH_SHARE
+        for port, icmp in filter(None, map(self._grown.answer, packets)):
+            _send(port, record(0, icmp))
 
     def _await_notices(self) -> None:
         """Notices come when cores are short, so they wake only an endpoint with ports and no next step."""

@@ -24,7 +24,7 @@ from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, Registers
-from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, TooBig, Traffic
+from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
     Bind,
     Claim,
@@ -73,7 +73,7 @@ class Invited:
     generation: int
 
 
-Notice = Delivery | TooBig | MayGrow | Grown | PacketsIn | HangUp | Changed | Invited
+Notice = Delivery | TooBig | MayGrow | Rewritten | Grown | PacketsIn | HangUp | Changed | Invited
 
 
 class NodeMachine:

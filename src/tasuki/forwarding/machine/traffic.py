@@ -20,6 +20,7 @@ from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
     GROWN_OUTLET,
+    LARGEST_PACKET_BYTES,
     MAY_GROW_OUTLET,
     MOST_EXCESS_S,
     ORIGIN_BYTES,
@@ -83,14 +84,21 @@ class MayGrow:
 
 
 @dataclass(frozen=True, slots=True)
-class Grown:
-    """Frames that a segment has made too large for their link. They are counted, and yet to be answered.
+class Rewritten:
+    """Traces of frames that have left a step so large that a later one could make them too large."""
 
-    `in_port` is `PASS_PORT` where it is not known, as it is only to the first segment in the first pass.
-    """
+    deployment: str
+    step: int
+    records: bytes
+    packets: int
+
+
+@dataclass(frozen=True, slots=True)
+class Grown:
+    """Traces of frames that a step has made too large for their link: counted, and yet to be answered."""
 
     routes: NodeRoutes
-    in_port: int
+    step: int
     records: bytes
 
 
@@ -104,7 +112,7 @@ class Traffic:
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self.for_hosts: list[Delivery | TooBig | MayGrow | Grown | PacketsIn] = []
+        self.for_hosts: list[Delivery | TooBig | MayGrow | Rewritten | Grown | PacketsIn] = []
         self.deliveries: dict[int, Port] = {}
         self.buffer = PacketBuffer()
         self.strays = Strays()
@@ -180,6 +188,7 @@ class Traffic:
                     allowance,
                     may_defer=True,
                     sheds_excess=vertex.deferred_s > MOST_EXCESS_S,
+                    large_bytes=_large_bytes(vertex, action),
                 )
             self.loop.set_rule(vertex.tag, rule)
 
@@ -454,7 +463,7 @@ class Traffic:
                 self.loop.keep_strays(self.strays.wanted_bytes)
                 continue
             if outlet in (MAY_GROW_OUTLET, GROWN_OUTLET):
-                self._note_large_frames(Batch(records, origins))
+                self._note_large_frames(outlet, Batch(records, origins))
                 continue
             if outlet == DEFERRED_OUTLET:
                 self._defer(Batch(records, origins))
@@ -573,15 +582,19 @@ class Traffic:
             return PacketsIn(self.vertices[outlet - _HOSTS].generation.routes.deployment, records, packets)
         return Delivery(port, records)
 
-    def _note_large_frames(self, batch: Batch) -> None:
+    def _note_large_frames(self, outlet: int, batch: Batch) -> None:
         for piece in self._pieces(batch):
             if (vertex := self.vertices.get(piece.place[0])) is None:
                 continue
             if isinstance(action := vertex.entry.action, Ingress):
                 self.for_hosts.append(MayGrow(_port(vertex, action.port), piece.records, piece.packets))
             elif isinstance(action, Run):
-                in_port = PASS_PORT if action.segment else action.in_port
-                self.for_hosts.append(Grown(vertex.generation.routes, in_port, piece.records))
+                routes = vertex.generation.routes
+                step = routes.step_of(action)
+                if outlet == GROWN_OUTLET:
+                    self.for_hosts.append(Grown(routes, step, piece.records))
+                else:
+                    self.for_hosts.append(Rewritten(routes.deployment, step, piece.records, piece.packets))
 
     def _pass_to_standby(self, vertex: Vertex, batch: Batch) -> None:
         if vertex.entry.groups.get(TO_STANDBY):
@@ -661,6 +674,15 @@ class Traffic:
             growth_bytes=vertex.generation.routes.growth_bytes,
         )
         self.loop.set_ingress(key, rule)
+
+
+def _large_bytes(vertex: Vertex, run: Run) -> int:
+    """Returns the size above which a frame that leaves this entry may outgrow a link in a later step."""
+    routes = vertex.generation.routes
+    is_last = run.segment + 1 == len(routes.segment_hosts) and PASS_PORT not in vertex.entry.groups
+    if is_last or not routes.segment_hosts:
+        return LARGEST_PACKET_BYTES
+    return routes.tenant_mtu_bytes - routes.growth_bytes
 
 
 def _entrance_key(vertex: Vertex, ingress: Ingress) -> int | str:

@@ -1,4 +1,4 @@
-/* The twin of tasuki.forwarding.flows. */
+/* The twin of tasuki.forwarding.flows, and of `fingerprint` in tasuki.forwarding.packets. */
 #include "records.h"
 
 enum { IPV4 = 0x0800, IPV6 = 0x86DD, VLAN = 0x8100, OUTER_VLAN = 0x88A8, MOST_VLANS = 2 };
@@ -43,4 +43,30 @@ u32 flow_hash(Frame frame) {
     if (ether_type(frame, at) == IPV6 && ip.length >= 40)
         return five_tuple(slice(ip, 8, 32), ip.bytes[6], false, slice(ip, 40, 4));
     return crc32(0, slice(frame, 0, 12));
+}
+
+static inline u64 fold(u64 state, u64 word) {
+    const u64 mixer = 0x9E3779B97F4A7C15;
+    unsigned __int128 product = (unsigned __int128)(state ^ le64toh(word) ^ mixer) * mixer;
+    return product >> 64 ^ (u64)product;
+}
+
+u64 fingerprint(Frame frame) {
+    u64 state = frame.length, word;
+    for (; frame.length >= sizeof word; frame = from(frame, sizeof word)) {
+        memcpy(&word, frame.bytes, sizeof word);
+        state = fold(state, word);
+    }
+    if (!frame.length)
+        return state;
+    word = 0;
+    memcpy(&word, frame.bytes, frame.length);
+    return fold(state, word);
+}
+
+PyObject *fingerprint_of(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Frame frame;
+    if (!PyArg_ParseTuple(arguments, "y#", &frame.bytes, &frame.length))
+        return NULL;
+    return PyLong_FromUnsignedLongLong(fingerprint(frame));
 }

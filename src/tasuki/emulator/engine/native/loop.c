@@ -94,13 +94,15 @@ static void sample(Loop *self, Rule *rule, i64 kind, Frame frame) {
     put_out(self, rule, &(Exit){.outlet = SAMPLES_OUTLET, .tag = kind}, frame, 0, 0);
 }
 
-static void copy_grown(Loop *self, Rule *rule, Frame frame) {
-    Exit exit = {.outlet = GROWN_OUTLET, .tag = rule->tag};
-    if (open_outlet(self, &exit)->records.used < COPIED_BYTES)
-        put_out(self, rule, &exit, from(frame, frame.length - Py_MIN(frame.length, LARGEST_PACKET_BYTES)), 0, 0);
+static void trace(Loop *self, Rule *rule, i64 outlet, u64 outcome, Frame came) {
+    Exit exit = {.outlet = outlet, .tag = rule->tag};
+    if (outlet == GROWN_OUTLET && open_outlet(self, &exit)->records.used >= COPIED_BYTES)
+        return;
+    u64 body[] = {htole64(outcome), htole64(fingerprint(came)), htole64(rule->in_port)};
+    put_out(self, rule, &exit, (Frame){(u8 *)body, sizeof body}, 0, 0);
 }
 
-static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark, u32 revision) {
+static inline void leave_segment(Loop *self, Rule *rule, Packet packet, Frame came, u16 mark, u32 revision) {
     Exit *exit = find_exit(rule, packet.port);
     count(self, rule, RAN);
     if (rule->is_sampled)
@@ -114,13 +116,16 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark
     else {
         leave(self, rule, exit, packet.frame, mark, revision);
         if (exit->outlet != NO_OUTLET && (i64)packet.frame.length > exit->most_bytes)
-            copy_grown(self, rule, packet.frame);
+            trace(self, rule, GROWN_OUTLET, packet.frame.length, came);
+        else if (exit->outlet != NO_OUTLET && (i64)packet.frame.length > rule->large_bytes)
+            trace(self, rule, MAY_GROW_OUTLET, fingerprint(packet.frame), came);
     }
 }
 
 /* Packets that came one after another for one machine, and at one revision. */
 typedef struct {
     Packet packets[LANES];
+    Frame came[LANES];
     Rule *rules[LANES];
     u16 marks[LANES];
     size_t count, excess_count, bytes;
@@ -181,7 +186,8 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
     if (gathered->excess_count)
         self->excess_s += cpu_clock() - started_s;
     for (size_t lane = 0; lane < gathered->count; lane++)
-        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane], gathered->revision);
+        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->came[lane], gathered->marks[lane],
+                      gathered->revision);
     charge_time(self, gathered, gathered->rules[0], started_at, gathered->bytes);
     gathered->count = gathered->excess_count = gathered->bytes = 0;
     self->ran = true;
@@ -214,7 +220,7 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, u16 mark, u64 r
         bool is_over = !mark && !spend(&machine->allowance, length, now_us, is_copy);
         if (is_over && is_copy)
             mark = EXCESS, started_s = cpu_clock();
-        leave_segment(self, rule, packet, mark, revision);
+        leave_segment(self, rule, packet, frame, mark, revision);
         if (!*machine->waiting_copies || (mark && self->excess_s + cpu_clock() - started_s > MOST_EXCESS_S))
             break;
         packet = (Packet){.frame = frame};
@@ -358,6 +364,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
         gathered.bytes += frame.length;
         gathered.excess_count += tag >= EXCESS;
         gathered.packets[gathered.count] = (Packet){.port = rule->in_port, .frame = frame};
+        gathered.came[gathered.count] = frame;
         gathered.marks[gathered.count] = tag & EXCESS;
         gathered.rules[gathered.count++] = rule;
     }
@@ -385,7 +392,7 @@ void loop_enter(Loop *self, Frame datagram, u16 mark) {
         put_out(self, rule, &rule->too_big, frame, mark, 0);
         return;
     }
-    if ((i64)frame.length > rule->too_big.most_bytes - rule->growth_bytes)
+    if ((i64)frame.length > rule->large_bytes)
         put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, 0, 0);
     size_t group = 0;
     for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
@@ -580,7 +587,7 @@ static PyObject *loop_remove(Loop *self, PyObject *key) {
 }
 
 static PyObject *loop_add(Loop *self, PyObject *arguments) {
-    Rule head = {0};
+    Rule head = {.large_bytes = LARGEST_PACKET_BYTES};
     PyObject *machine;
     const char *numbers, *exits;
     Py_ssize_t numbers_bytes, exits_bytes;
@@ -588,7 +595,7 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     if (!loop_is_ours(self) ||
         !PyArg_ParseTuple(arguments, "LLy#y#OLLL|ppL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
                           &exits_bytes, &machine, &head.in_port, &head.too_big.outlet, &head.too_big.most_bytes,
-                          &may_defer, &sheds_excess, &head.growth_bytes))
+                          &may_defer, &sheds_excess, &head.large_bytes))
         return NULL;
     if (machine != Py_None && !Py_IS_TYPE(machine, &MachineType))
         return PyErr_Format(PyExc_TypeError, "the native loop can run only a native machine");

@@ -20,7 +20,7 @@ typedef struct {
 typedef struct Rule {
     struct Rule *next, *next_counted;
     Machine *machine;
-    i64 key, tag, in_port, growth_bytes, *numbers;
+    i64 key, tag, in_port, large_bytes, *numbers;
     Exit too_big, *exits;
     size_t number_count, exit_count;
     bool counted, is_sampled, may_defer, sheds_excess;

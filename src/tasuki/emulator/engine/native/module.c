@@ -223,6 +223,7 @@ static PyModuleDef definition = {
         {"apply_cells", apply_cells, METH_VARARGS, NULL},
         {"collect_cells", collect_cells, METH_VARARGS, NULL},
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
+        {"fingerprint", fingerprint_of, METH_VARARGS, NULL},
         {"make_packets", make_packets, METH_VARARGS, NULL},
         {"note_progress", note_progress, METH_NOARGS, NULL},
         {"divide_batch", divide_batch, METH_VARARGS, NULL},

@@ -99,6 +99,8 @@ static inline void add_to(PyObject **list, PyObject *item) {
 
 /* flows.c */
 u32 flow_hash(Frame);
+u64 fingerprint(Frame);
+PyObject *fingerprint_of(PyObject *module, PyObject *arguments);
 
 /* datagrams.c */
 enum { DATAGRAMS_AT_ONCE = 32, DATAGRAM_SLOT_BYTES = LARGEST_PACKET_BYTES + 1 + 320 };
