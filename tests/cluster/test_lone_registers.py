@@ -1,7 +1,9 @@
 """A register whose standby is away is stored in its place, so that one crash does not empty it."""
 
+import contextlib
 import signal
 
+from tasuki.errors import UnavailableError
 from tests.cluster.test_old_state import FRAME
 from tests.support.cluster import running_rig
 from tests.support.store import stored_state
@@ -21,3 +23,23 @@ def test_the_cells_outlast_a_crash_of_their_only_holder(tmp_path):
         rig.cluster.start(standby)
         eventually(lambda: rig.client.deployment("app").register_losses)
         assert rig.client.registers("app")[0].cells == {3: 7}
+
+
+def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100, copies=1)
+        rig.send(100, FRAME)
+        eventually(lambda: stored_state(rig).saved_cells)
+        state = stored_state(rig)
+        [(owner,)] = state.current(state.named("app").id).routing.holders.values()
+        rig.cluster.stop(owner)
+        rig.cluster.start(owner)
+        eventually(lambda: rig.client.deployment("app").register_losses)
+        eventually(lambda: cells_of(rig, "app") == {3: 7})
+
+
+def cells_of(rig, name: str) -> dict[int, int] | None:
+    """None while the register has no owner."""
+    with contextlib.suppress(UnavailableError):
+        return rig.client.registers(name)[0].cells
+    return None

@@ -89,18 +89,40 @@ def test_an_owner_that_wakes_just_after_its_standby_keeps_its_latest_writes():
     expect_counting_to_go_on(cluster)
 
 
-@pytest.mark.xfail(
-    reason="A standby is let go before the leader has stored the cells in its place.", strict=True
-)
+def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cut_off():
+    cluster = Scenario(small_clos(pods=3))
+    build = cluster.build("a", "X")
+    racks = {port.endpoint for port in build.chain.service.ports}
+    uplinks = frozenset(switch for rack in racks for switch in cluster.fabric.endpoints[rack].switches)
+    cluster.promises.propose(build)
+    cluster.acknowledge("a", build, cluster.propose("a", build, uplinks))
+    cluster.settle()
+    owner, standby = holders(cluster)
+    with cluster.stalled():
+        pause(cluster, [standby])
+        cluster.wait(2)  # The standby misses these writes.
+        rest(cluster, 0.5)
+        pause(cluster, cut_off := {owner, *uplinks})
+        wake(cluster, standby)
+        rest(cluster, 3)
+    rest(cluster, 5)
+    assert cluster.leader.state.current("a").routing.stranded
+    wake(cluster, *cut_off)
+    rest(cluster, 3)
+    expect_counting_to_go_on(cluster)
+
+
 def test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogrammed():
     cluster = slow_cluster("xY", reprogram_ms=2000)
     cluster.wait(1)
     busy, owner = holders(cluster, "a:r1")
+    seen = cluster.promises.seen["a:r1"]
+    counted_with_a_standby = len(seen)
     reprogram(cluster, busy)
-    counted = len(cluster.promises.seen["a:r1"])
+    counted = len(seen)
     fail(cluster, [owner], "kill")
     cluster.wait(6)
-    assert min(cluster.promises.seen["a:r1"][counted:]) > 1
+    assert min(seen[counted:]) > counted_with_a_standby
 
 
 def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():

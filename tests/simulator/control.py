@@ -7,6 +7,7 @@ import contextlib
 import itertools
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING
 
 from tasuki.control import ledger
@@ -26,6 +27,7 @@ from tasuki.rollout import (
     Situation,
     SituationJob,
     State,
+    custody,
     reconciler,
 )
 from tasuki.wire.p4runtime.externs import DeviceConfig
@@ -89,6 +91,7 @@ class Leader:
         self._observer = Observer(world.fabric.neighbours)
         self._has_news, self._next_tick_s = False, 0.0
         self._last_reports: dict[str, NodeReport] = {}
+        self._storing: set[int] = set()
         self._tickets = itertools.count(1)
         self._askers: dict[int, Callable[[object], None]] = {}
         self._under_way: list[tuple[float, Callable[[], reconciler.Input]]] = []
@@ -139,7 +142,22 @@ class Leader:
             is_deposed = self.epoch != self.store.epoch
             expect(is_deposed or not self.reconciler.frozen, DURABLE, "a node has seen what was never stored")
             self._tick()
+            self._stand_in_for_standbys()
         expect(False, PROGRESS, "the reconciler spins")
+
+    def _stand_in_for_standbys(self) -> None:
+        """Stores the first copy of each register that has lost its standby, as `Checkpoints` does."""
+        for current in filter(None, map(self.state.current, self.state.deployments)):
+            if not current.keepers or current.number in self._storing:
+                continue
+            pages = {}
+            for register, holders in custody.lone_owners(self.situation(self.world.now_s), current).items():
+                if register in current.keepers and (read := self._read_cells(register, holders)).answered:
+                    pages[register] = read.pages
+            if pages:
+                self._storing.add(current.number)
+                store = partial(custody.store_lone_cells, read_in=current, pages=pages)
+                self.ask(reconciler.Change(store), lambda _, done=current.number: self._storing.remove(done))
 
     def wake(self) -> None:
         """It was deposed while it was paused, and carries on as if it were not."""

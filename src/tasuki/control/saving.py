@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
@@ -24,7 +23,8 @@ _COST_OF_A_READ = 100
 _LOOK_FOR_RETURNS_EVERY_S = 0.25
 _LOOK_FOR_LONE_OWNERS_EVERY_S = 0.1
 _STORE_LONE_CELLS_EVERY_S = 1.0
-_PAGES_PER_S = 100
+_PAGES_PER_S, _STORED_BYTES_PER_S, _COMMITS_PER_S = 100, 1 << 20, 20
+"""For all such registers together. Each is stored less often if there are many, or they are large."""
 
 
 async def read_cells(fleet: Fleet, holders: Mapping[str, tuple[str, ...]]) -> dict[str, CellsRead]:
@@ -96,34 +96,39 @@ class Checkpoints:
                 await asyncio.sleep((cells + len(packets) * _COST_OF_A_READ) / _CELLS_PER_S)
 
     async def stand_in_for_standbys(self) -> None:
-        """Until cancelled, store each register that has lost its standby: at once, and then as it changes."""
-        stored_s: dict[int, float] = {}
-        while True:
-            await asyncio.sleep(_LOOK_FOR_LONE_OWNERS_EVERY_S)
-            earlier_s, stored_s = stored_s, {}
-            for deployment in list(self._situation().state.deployments):
-                situation = self._situation()
-                current, lone = (
-                    situation.state.current(deployment),
-                    custody.lone_owners(situation.state, deployment),
-                )
-                lone = {register: holders for register, holders in lone.items() if situation.up(holders[0])}
-                if current is None or not lone:
-                    continue
-                stored_s[current.number] = earlier_s.get(current.number, -math.inf)
-                if time.monotonic() >= stored_s[current.number] + _STORE_LONE_CELLS_EVERY_S:
-                    pages = await self._store_cells(current, lone)
-                    stored_s[current.number] = time.monotonic() + pages / _PAGES_PER_S
+        """Until cancelled, store each register that has no standby: at once, and then as it changes.
 
-    async def _store_cells(self, current: Generation, holders: Mapping[str, tuple[str, ...]]) -> int:
-        """Returns how many pages that took."""
+        Switches wait for the first copy before they drain, so no deployment waits for another's.
+        """
+        storing: dict[int, asyncio.Task[float]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(_LOOK_FOR_LONE_OWNERS_EVERY_S)
+                situation, earlier, storing = self._situation(), storing, {}
+                for current in filter(None, map(situation.state.current, situation.state.deployments)):
+                    if not (lone := custody.lone_owners(situation, current)):
+                        continue
+                    task = earlier.get(current.number)
+                    is_awaited = not lone.keys().isdisjoint(current.keepers)
+                    if task is None or (task.done() and (is_awaited or time.monotonic() >= task.result())):
+                        task = tasks.create_task(self._store_cells(current, lone, max(len(earlier), 1)))
+                    storing[current.number] = task
+
+    async def _store_cells(
+        self, current: Generation, holders: Mapping[str, tuple[str, ...]], sharing: int
+    ) -> float:
+        """Store what has changed. Returns when that is next due, if so many deployments take turns."""
         found = await read_cells(self._fleet, holders)
-        pages = {register: read.pages for register, read in found.items() if read.pages}
+        pages = {register: read.pages for register, read in found.items() if read.answered}
         saved = self._situation().state.saved_cells
-        if any(new != saved.get(register) for register, new in pages.items()):
+        changed = [new for register, new in pages.items() if new and new != saved.get(register)]
+        cost_s = sum(map(len, pages.values())) / _PAGES_PER_S
+        if changed or not pages.keys().isdisjoint(current.keepers):
+            size_bytes = sum(len(page.packed) for new in changed for page in new)
+            cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
             with contextlib.suppress(TasukiError):
                 await self._change(partial(custody.store_lone_cells, read_in=current, pages=pages))
-        return sum(map(len, pages.values()))
+        return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
 
     async def follow_returns(self) -> None:
         """Until cancelled, read each copy that had cells set without it, as soon as it is back."""

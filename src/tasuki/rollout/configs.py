@@ -135,11 +135,13 @@ def _with_saved_cells(state: State, generation: Generation, node: str, share: No
     """Add the saved cells of the registers that a pending generation is to hold on this node."""
     if not state.saved_cells or generation.stage is not Stage.PENDING:
         return share
-    saved_cells = {}
+    saved_cells, current = {}, state.current(generation.deployment)
+    is_as_it_was = current is not None and 0 < state.node(node).pipeline.number < current.number
     for register, holders in generation.routing.holders.items():
-        if node in holders and register in state.saved_cells:
+        has_them = current and is_as_it_was and node in current.routing.holders.get(register, ())
+        if node in holders and register in state.saved_cells and not has_them:
             saved_cells[register] = state.saved_cells[register]
-    current, obsolete = state.current(generation.deployment), set(saved_cells)
+    obsolete = set(saved_cells)
     if current:
         obsolete -= {
             *current.routing.holders,

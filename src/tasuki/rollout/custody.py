@@ -6,7 +6,8 @@ has the register. That holds because of three rules.
 1. At a commit, all who may have a register's cells become the new generation's `keepers`. A keeper holds on
    to them whatever its routes are, and is neither reprogrammed nor called drained.
 2. They are released when the generation's owner and standby both report that they have the cells. A node
-   whose hand-over broke says so instead, runs nothing, and gets another from the keepers.
+   whose hand-over broke says so instead, runs nothing, and gets another from the keepers. If the owner has
+   no standby, the store takes that one's place, and the keepers wait until it has the cells.
 3. A generation is committed only if its owner gets the cells of each `needed` replica set, or it has no owner
    for the register at all. Its flows then wait, as for any silent switch.
 
@@ -17,7 +18,7 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import, Page
+from tasuki.forwarding import Export, Import, Page, Run
 from tasuki.p4 import is_added
 from tasuki.place import Routing
 from tasuki.rollout.accounts import book_lost_registers
@@ -166,6 +167,29 @@ def left_behind(situation: Situation, current: Generation | None, routing: Routi
     return registers
 
 
+def taken_over_in_vain(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
+    """Return the registers that these routes would take from a silent owner, though no packet can use them.
+
+    The owner may have later writes than its standby. Those are given up only for a flow that can then go on.
+    """
+    registers = set()
+    for register in filter(_is_the_tenants, routing.holders) if not routing.routes else ():
+        is_silent = any(not situation.up(first) for first, *_ in needed(situation, current, register))
+        entries = routing.entries[routing.holders[register][0]]
+        gets_packets = any(isinstance(entry.action, Run) and entry.sources for entry in entries)
+        if is_silent and not gets_packets:
+            registers.add(register)
+    return registers
+
+
+def without_owners(release: Release, hosts: Hosts, registers: Collection[str]) -> Hosts:
+    """Take away the hosts of the segments that have any of these registers."""
+    rows = []
+    for segment, row in zip(release.chain.segments, hosts, strict=True):
+        rows.append(() if any(register.id in registers for register in segment.registers) else row)
+    return tuple(rows)
+
+
 def hosts_with_the_cells(
     situation: Situation, current: Generation | None, release: Release, hosts: Hosts, cut_off: Collection[str]
 ) -> Hosts:
@@ -284,9 +308,21 @@ def release_keepers(situation: Situation, current: Generation) -> None:
     """Let go the keepers of each register that the generation's own holders have confirmed."""
     if current.stage is not Stage.COMMITTED or not current.keepers:
         return
-    unconfirmed = {r: kept for r, kept in current.keepers.items() if not _is_confirmed(situation, current, r)}
-    if len(unconfirmed) < len(current.keepers):
-        situation.update_generation(current, keepers=unconfirmed)
+    remaining = {}
+    for register, kept in current.keepers.items():
+        is_confirmed = _is_confirmed(situation, current, register)
+        if not is_confirmed or _has_the_only_spare(situation, current, register):
+            remaining[register] = kept
+    if len(remaining) < len(current.keepers):
+        situation.update_generation(current, keepers=remaining)
+
+
+def _has_the_only_spare(situation: Situation, current: Generation, register: str) -> bool:
+    """Say whether a keeper has the only copy that would outlast a crash of a register's owner."""
+    if not _lacks_a_standby(current, register):
+        return False
+    [owner] = current.routing.holders[register]
+    return any(set(_survivors(situation, replicas)) - {owner} for replicas in current.keepers[register])
 
 
 def _is_confirmed(situation: Situation, generation: Generation, register: str) -> bool:
@@ -301,22 +337,34 @@ def _is_confirmed(situation: Situation, generation: Generation, register: str) -
 # Registers with one holder
 
 
-def lone_owners(state: State, deployment: str) -> dict[str, tuple[str, ...]]:
-    """Return the holder of each register that should have a standby, has none, and has no keeper either."""
-    current = state.current(deployment)
-    release = state.release(current.release) if current else None
-    if current is None or release is None or release.chain.service.copies < 2:
-        return {}
+def _lacks_a_standby(generation: Generation, register: str) -> bool:
+    return _is_the_tenants(register) and len(generation.routing.holders.get(register, ())) == 1
+
+
+def lone_owners(situation: Situation, current: Generation) -> dict[str, tuple[str, ...]]:
+    """Return the holder of each register that has no standby, if it is in reach and has the cells."""
     lone: dict[str, tuple[str, ...]] = {}
     for register, holders in current.routing.holders.items():
-        if len(holders) == 1 and register not in current.keepers and _is_the_tenants(register):
+        if not (_lacks_a_standby(current, register) and situation.up(holders[0])):
+            continue
+        if register not in current.keepers or _is_confirmed(situation, current, register):
             lone[register] = holders
     return lone
 
 
 def store_lone_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
-    """Store cells in place of a standby. They are used only if no switch has any, as after a planned stop."""
-    state, current = given.draft().state, given.state.current(read_in.deployment)
-    if current and current.number == read_in.number:
-        state.saved_cells.update({r: new for r, new in pages.items() if new != state.saved_cells.get(r, ())})
+    """Store cells in place of a standby, and let their keepers go.
+
+    They are used only if no switch has any, as after a planned stop. No pages means that none was written.
+    """
+    situation = given.draft()
+    state, current = situation.state, given.state.current(read_in.deployment)
+    if current is None or current.number != read_in.number:
+        return state
+    for register, new in pages.items():
+        if new and new != state.saved_cells.get(register):
+            state.saved_cells[register] = new
+    keepers = {register: kept for register, kept in current.keepers.items() if register not in pages}
+    if len(keepers) < len(current.keepers):
+        situation.update_generation(current, keepers=keepers)
     return state

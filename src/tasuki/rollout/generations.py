@@ -95,13 +95,13 @@ def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collect
 
 
 def _without_a_standby(state: State, generation: Generation) -> set[str]:
-    """Return the registers that are still short of a holder, and that one crash would therefore empty."""
+    """Return the registers that have no standby, and that one crash would therefore empty."""
     release, short = state.release(generation.release), set[str]()
     if release is None:
         return short
     for segment in release.chain.segments:
         for register in segment.registers:
-            if len(generation.routing.holders.get(register.id, ())) < min(2, release.chain.service.copies):
+            if len(generation.routing.holders.get(register.id, ())) < 2:
                 short.add(register.id)
     return short
 

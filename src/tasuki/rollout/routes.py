@@ -624,6 +624,9 @@ class Router:
             )
             routing = yield from self._route(situation, job)
             routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
+        if unused := custody.taken_over_in_vain(situation, current, routing):
+            job = replace(job, hosts=custody.without_owners(release, job.hosts, unused))
+            routing = yield from self._route_with_cells(situation, release, job)
         return routing
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
