@@ -1,11 +1,12 @@
 """A register whose standby is away is stored in its place, so that one crash does not empty it."""
 
 import contextlib
+import json
 import signal
 
 from tasuki.errors import UnavailableError
 from tests.cluster.test_old_state import FRAME
-from tests.support.cluster import running_rig
+from tests.support.cluster import deployment, running_rig
 from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
@@ -36,6 +37,21 @@ def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
         rig.cluster.start(owner)
         eventually(lambda: rig.client.deployment("app").register_losses)
         eventually(lambda: cells_of(rig, "app") == {3: 7})
+
+
+def test_a_register_keeps_its_cells_through_a_version_that_only_declares_it(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        rig.send(100, FRAME)
+        eventually(lambda: cells_of(rig, "app"))
+        edited = deployment(100)
+        for action in edited["program"]["actions"]:
+            action["primitives"] = [each for each in action["primitives"] if each["op"] != "register_write"]
+        rig.client.wait_until_live("app", rig.client.apply("app", json.dumps(edited).encode()).version)
+        assert not rig.client.registers("app")
+        eventually(lambda: stored_state(rig).saved_cells)
+        assert not rig.deploy("app", 100).register_losses
+        assert cells_of(rig, "app") == {3: 7}
 
 
 def cells_of(rig, name: str) -> dict[int, int] | None:

@@ -1,5 +1,7 @@
 """A register's cells are dropped only once newer holders have them. Silence is not death."""
 
+from dataclasses import replace
+
 import pytest
 
 from tasuki.forwarding import Export, Phase
@@ -227,6 +229,45 @@ def test_the_death_of_both_holders_is_reported_before_any_packet_comes():
     fail(cluster, holders(cluster), "kill")
     rest(cluster, 15)
     assert losses(cluster)
+
+
+def stop_using_the_register(cluster: Scenario) -> None:
+    unused = tuple(cluster.build("a", "X").registers)
+    build = replace(cluster.build("a", "y"), unused_registers=unused)
+    cluster.answer(cluster.send_version("a", build))
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+
+
+def test_a_register_that_a_version_declares_and_does_not_use_keeps_its_cells_and_holds_no_switch():
+    cluster = counting_cluster()
+    before = holders(cluster)
+    stop_using_the_register(cluster)
+    cluster.change(intent.request_maintenance, "m", before, "operator", allow_drops=False)
+    cluster.until(lambda: all(cluster.situation.admin_state(each) is AdminState.DRAINED for each in before))
+    cluster.change(intent.end_maintenance, "m", "operator")
+    assert stop(cluster) == []
+    restart_all(cluster)
+    cluster.deploy("a", "X")
+    expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
+
+
+@pytest.mark.parametrize("ticks", range(4))
+def test_a_register_that_is_used_again_at_once_keeps_its_cells(ticks):
+    cluster = counting_cluster()
+    stop_using_the_register(cluster)
+    cluster.wait(ticks * cluster.tick_s)
+    cluster.deploy("a", "X")
+    expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
+
+
+def test_the_stored_cells_of_a_register_go_when_it_is_no_longer_declared():
+    cluster = counting_cluster()
+    stop_using_the_register(cluster)
+    cluster.until(lambda: cluster.leader.state.saved_cells)
+    cluster.deploy("a", "z")
+    assert not cluster.leader.state.saved_cells
 
 
 def stop(cluster: Scenario) -> list[str]:

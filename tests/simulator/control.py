@@ -151,12 +151,13 @@ class Leader:
             if not current.keepers or current.number in self._storing:
                 continue
             pages = {}
-            for register, holders in custody.lone_owners(self.situation(self.world.now_s), current).items():
-                if register in current.keepers and (read := self._read_cells(register, holders)).answered:
+            for register, holders in custody.to_store(self.situation(self.world.now_s), current).items():
+                read = self._read_cells(register, holders)
+                if register in current.keepers and read.answered.issuperset(holders):
                     pages[register] = read.pages
             if pages:
                 self._storing.add(current.number)
-                store = partial(custody.store_lone_cells, read_in=current, pages=pages)
+                store = partial(custody.store_cells, read_in=current, pages=pages)
                 self.ask(reconciler.Change(store), lambda _, done=current.number: self._storing.remove(done))
 
     def wake(self) -> None:

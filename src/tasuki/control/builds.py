@@ -22,6 +22,7 @@ from tasuki.p4 import (
     Settings,
     find_omissions,
     fit_together,
+    is_added,
     load_entries,
     load_externs,
     load_profiles,
@@ -142,6 +143,7 @@ def compile_version(
         banks=tuple(map(digest, banks)),
         catalog=digest(catalog),
         lineage=kept.lineage if kept else job.version,
+        unused_registers=_unused_registers(job, program, entries, shapes),
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     return Compiled(build, dict(zip(names, (stored, catalog, *programs, *banks), strict=True)))
@@ -253,13 +255,24 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
     """
     beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
     for build in job.earlier if job.is_paused else reversed(job.earlier):
-        for segment in build.chain.segments:
-            for register in segment.registers:
-                has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
-                if has_the_shape and register.id.endswith(beginning):
-                    return replace(register, writes_per_packet=shape.writes_per_packet)
+        for register in build.registers:
+            has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
+            if has_the_shape and register.id.endswith(beginning):
+                return replace(register, writes_per_packet=shape.writes_per_packet)
     new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
+
+
+def _unused_registers(
+    job: CompileJob, program: Program, entries: Entries, used: Sequence[RegisterShape]
+) -> tuple[Register, ...]:
+    """List the earlier builds' registers that a program still declares, and no longer uses."""
+    earlier, unused = {register.id for build in job.earlier for register in build.registers}, []
+    for name, array in sorted(program.arrays.items()):
+        shape = RegisterShape(name, array.bits, array.size)
+        if array.kind == "register" and not is_added(name) and shape not in used:
+            unused.append(_register(job, shape, entries.presets.get(name)))
+    return tuple(register for register in unused if register.id in earlier)
 
 
 def _earlier_presets(

@@ -106,7 +106,7 @@ class Checkpoints:
                 await asyncio.sleep(_LOOK_FOR_LONE_OWNERS_EVERY_S)
                 situation, earlier, storing = self._situation(), storing, {}
                 for current in filter(None, map(situation.state.current, situation.state.deployments)):
-                    if not (lone := custody.lone_owners(situation, current)):
+                    if not (lone := custody.to_store(situation, current)):
                         continue
                     task = earlier.get(current.number)
                     is_awaited = not lone.keys().isdisjoint(current.keepers)
@@ -119,7 +119,7 @@ class Checkpoints:
     ) -> float:
         """Store what has changed. Returns when that is next due, if so many deployments take turns."""
         found = await read_cells(self._fleet, holders)
-        pages = {register: read.pages for register, read in found.items() if read.answered}
+        pages = {each: read.pages for each, read in found.items() if read.answered.issuperset(holders[each])}
         saved = self._situation().state.saved_cells
         changed = [new for register, new in pages.items() if new and new != saved.get(register)]
         cost_s = sum(map(len, pages.values())) / _PAGES_PER_S
@@ -127,7 +127,7 @@ class Checkpoints:
             size_bytes = sum(len(page.packed) for new in changed for page in new)
             cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
             with contextlib.suppress(TasukiError):
-                await self._change(partial(custody.store_lone_cells, read_in=current, pages=pages))
+                await self._change(partial(custody.store_cells, read_in=current, pages=pages))
         return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
 
     async def follow_returns(self) -> None:

@@ -7,7 +7,8 @@ has the register. That holds because of three rules.
    to them whatever its routes are, and is neither reprogrammed nor called drained.
 2. They are released when the generation's owner and standby both report that they have the cells. A node
    whose hand-over broke says so instead, runs nothing, and gets another from the keepers. If the owner has
-   no standby, the store takes that one's place, and the keepers wait until it has the cells.
+   no standby, the store takes that one's place, and the keepers wait until it has the cells. So they do for a
+   register that is still declared and no longer used, which has no holder at all.
 3. A generation is committed only if its owner gets the cells of each `needed` replica set, or it has no owner
    for the register at all. Its flows then wait, as for any silent switch.
 
@@ -18,7 +19,7 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import, Page, Run
+from tasuki.forwarding import Export, Import, Page, Phase, Run
 from tasuki.p4 import is_added
 from tasuki.place import Routing
 from tasuki.rollout.accounts import book_lost_registers
@@ -255,7 +256,7 @@ def pass_on(
     The registers are those of the `release` that it runs, or for which it stands in while all is stopped.
     """
     keepers, lost = {}, set()
-    for register in _registers(release) if release else ():
+    for register in (each.id for each in release.build.registers) if release else ():
         arriving = _passing_on(new.routing, register) if register in new.routing.holders else None
         for replicas in _latest(situation, current, register):
             first = replicas.switches[0]
@@ -308,13 +309,26 @@ def release_keepers(situation: Situation, current: Generation) -> None:
     """Let go the keepers of each register that the generation's own holders have confirmed."""
     if current.stage is not Stage.COMMITTED or not current.keepers:
         return
-    remaining = {}
+    remaining, release = {}, situation.state.release(current.release)
     for register, kept in current.keepers.items():
-        is_confirmed = _is_confirmed(situation, current, register)
-        if not is_confirmed or _has_the_only_spare(situation, current, register):
+        if release and all(each.id != register for each in release.build.registers):
+            continue  # An edit that no switch had to hear of has dropped it.
+        if register in _unused(situation.state, current):
+            _book_lost_keepers(situation, current, register)
+            is_wanted = bool(needed(situation, current, register))
+        else:
+            is_confirmed = _is_confirmed(situation, current, register)
+            is_wanted = not is_confirmed or _has_the_only_spare(situation, current, register)
+        if is_wanted:
             remaining[register] = kept
     if len(remaining) < len(current.keepers):
         situation.update_generation(current, keepers=remaining)
+
+
+def _book_lost_keepers(situation: Situation, current: Generation, register: str) -> None:
+    for replicas in _latest(situation, current, register):
+        if _has_lost_them(situation, replicas.switches[0], replicas):
+            book_lost_registers(situation, current, {register})
 
 
 def _has_the_only_spare(situation: Situation, current: Generation, register: str) -> bool:
@@ -334,25 +348,47 @@ def _is_confirmed(situation: Situation, generation: Generation, register: str) -
     return bool(holders)
 
 
-# Registers with one holder
+# Registers with one holder, or none
+
+
+def _unused(state: State, generation: Generation) -> list[str]:
+    release = state.release(generation.release)
+    return [register.id for register in release.build.unused_registers] if release else []
 
 
 def _lacks_a_standby(generation: Generation, register: str) -> bool:
     return _is_the_tenants(register) and len(generation.routing.holders.get(register, ())) == 1
 
 
-def lone_owners(situation: Situation, current: Generation) -> dict[str, tuple[str, ...]]:
-    """Return the holder of each register that has no standby, if it is in reach and has the cells."""
-    lone: dict[str, tuple[str, ...]] = {}
+def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, ...]]:
+    """Return the registers whose cells can be read now and belong in the store, with the switches to read.
+
+    Those are the ones with no standby, and the ones that are out of use, once their last packet has run.
+    """
+    found: dict[str, tuple[str, ...]] = {}
     for register, holders in current.routing.holders.items():
         if not (_lacks_a_standby(current, register) and situation.up(holders[0])):
             continue
         if register not in current.keepers or _is_confirmed(situation, current, register):
-            lone[register] = holders
-    return lone
+            found[register] = holders
+    if situation.state.pending(current.deployment):
+        return found
+    for register in sorted(current.keepers.keys() & _unused(situation.state, current)):
+        keepers = tuple(first for first, *_ in needed(situation, current, register))
+        if keepers and all(_has_finished(situation, keeper, current) for keeper in keepers):
+            found[register] = keepers
+    return found
 
 
-def store_lone_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
+def _has_finished(situation: Situation, switch: str, current: Generation) -> bool:
+    """Say whether a switch is in reach, and has closed all of a deployment's earlier generations."""
+    older = [
+        each for each in situation.state.generations_of(current.deployment) if each.number < current.number
+    ]
+    return situation.up(switch) and all(situation.reached(switch, old, Phase.CLOSED) for old in older)
+
+
+def store_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
     """Store cells in place of a standby, and let their keepers go.
 
     They are used only if no switch has any, as after a planned stop. No pages means that none was written.
@@ -364,7 +400,12 @@ def store_lone_cells(given: Situation, read_in: Generation, pages: Mapping[str, 
     for register, new in pages.items():
         if new and new != state.saved_cells.get(register):
             state.saved_cells[register] = new
-    keepers = {register: kept for register, kept in current.keepers.items() if register not in pages}
+    stored = set(pages)
+    if state.pending(
+        current.deployment
+    ):  # It may have been installed without them, to get them from the keepers.
+        stored.difference_update(_unused(state, current))
+    keepers = {register: kept for register, kept in current.keepers.items() if register not in stored}
     if len(keepers) < len(current.keepers):
         situation.update_generation(current, keepers=keepers)
     return state

@@ -96,14 +96,9 @@ def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collect
 
 def _without_a_standby(state: State, generation: Generation) -> set[str]:
     """Return the registers that have no standby, and that one crash would therefore empty."""
-    release, short = state.release(generation.release), set[str]()
-    if release is None:
-        return short
-    for segment in release.chain.segments:
-        for register in segment.registers:
-            if len(generation.routing.holders.get(register.id, ())) < 2:
-                short.add(register.id)
-    return short
+    release, holders = state.release(generation.release), generation.routing.holders
+    registers = release.build.registers if release else ()
+    return {register.id for register in registers if len(holders.get(register.id, ())) < 2}
 
 
 def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:

@@ -7,7 +7,7 @@ from functools import cached_property
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
-from tasuki.forwarding import Deliver, Page, Pipeline, Run
+from tasuki.forwarding import Deliver, Page, Pipeline, Register, Run
 from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing, SidePaths
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
@@ -80,7 +80,8 @@ class CarriedOut:
 class Build:
     """A version compiled into segments. `source` is the hash of its program, and the rest name blobs.
 
-    `lineage` names the log of the writes that it meets (see `writes/log.py`).
+    `lineage` names the log of the writes that it meets (see `writes/log.py`). `unused_registers` are still
+    declared, though no table uses them any more. They take no room on a switch, and their cells are stored.
     """
 
     chain: Chain
@@ -91,6 +92,13 @@ class Build:
     catalog: str = ""
     lineage: int = 0
     compiler: int = COMPILER_VERSION
+    unused_registers: tuple[Register, ...] = ()
+
+    @property
+    def registers(self) -> list[Register]:
+        """All whose cells it keeps, in use or not."""
+        used = [register for segment in self.chain.segments for register in segment.registers]
+        return [*used, *self.unused_registers]
 
     @property
     def is_outdated(self) -> bool:
