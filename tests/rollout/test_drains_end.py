@@ -10,6 +10,7 @@ from tasuki.rollout import DEFAULT_POLICY, SituationJob, hosts_of, intent, maint
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain
+from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.tenants import MODEL
 
 
@@ -178,3 +179,77 @@ def test_a_drain_ends_though_it_leaves_the_new_owner_of_a_register_with_no_traff
     cluster.acknowledge("a", build, cluster.propose("a", build))
     cluster.settle()
     assert drain(cluster, "h", allow_drops=True).state == "ready"
+
+
+def test_an_edit_of_entries_does_not_wait_for_a_spare_copy_that_a_failure_keeps_from_being_loaded():
+    """Once d is dead, only g has room for a's second copy, and g cannot be drained: it has b's last."""
+    cluster = Scenario(fabric("wd9 de9 wg9 ge9 wh9 he9", "dgh", from_rack="w", to_rack="e"))
+    for name, avoid, blocks in (("b", "h", 3), ("a", "g", 7)):
+        build = cluster.build(name, "x", blocks=blocks, pps=1)
+        cluster.acknowledge(name, build, cluster.propose(name, build, frozenset(avoid)))
+        cluster.settle()
+    kill_for_good(cluster, "d")
+    cluster.wait(12)
+    assert cluster.submit("a", "x", blocks=7, pps=1, entries="new") is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 2, within_s=5)
+    cluster.wiring.start("d")
+    cluster.settle()
+
+
+def test_the_version_that_serves_is_not_moved_as_if_the_stalled_edit_behind_it_had_gone_live():
+    """Both edits wait for a dead rack. Version 1 of a would fit s, but only once b had left that."""
+    links = "wh9 he9 wm9 me9 ws9 se9 wn9 ne9 we9"
+    cluster = Scenario(fabric(links, "hmns", a_rack="w", b_rack="e", c_rack="e"))
+    for name, others in (("b", "hmn"), ("a", "mns")):
+        build = cluster.build(name, "x", blocks=9, copies=1, racks=(0, 1))
+        cluster.acknowledge(name, build, cluster.propose(name, build, frozenset(others)))
+        cluster.settle()
+    kill_for_good(cluster, "c_rack")
+    cluster.wait(2)
+    for name in "ab":
+        assert cluster.submit(name, "y", blocks=9, copies=1, racks=(0, 1, 2)) is None
+    cluster.wait(2)
+    ask_for(cluster, "m", "h")
+    cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=20)
+
+
+def test_a_drain_is_decided_while_the_first_placement_of_a_move_takes_minutes():
+    cluster = Scenario(policy=replace(DEFAULT_POLICY, stalled_after_s=3))
+    cluster.deploy("a", "x")
+    slow = SlowJobs(cluster, lambda job: isinstance(job, SituationJob) and not job.is_the_planners)
+    host = hosts_of(cluster.situation, cluster.deployment("a"))[0]
+    assert drain(cluster, [host]).state == "ready"
+    slow.finish()
+    cluster.until(lambda: host not in hosts_of(cluster.situation, cluster.deployment("a")))
+    assert not cluster.deployment("a").stuck
+    cluster.expect_nothing_lost()
+
+
+def test_a_drain_says_that_it_waits_for_a_rack_out_of_reach_which_has_heard_of_no_new_routes():
+    cluster = Scenario(fabric("wt9 th9 he9", "h", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", copies=1)
+    cluster.out_of_reach.add("from_rack")
+    kill_for_good(cluster, "h")
+    cluster.wait(4)
+    ask_for(cluster, "m", "t", allow_drops=True)
+    cluster.until(lambda: progress_of(cluster, "m").state != "draining")
+    assert progress_of(cluster, "m").blocked["t"][0].subjects == ("a", "t", "from_rack")
+    cluster.out_of_reach.clear()
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_move_ahead_of_the_target_that_waits_for_a_silent_rack_holds_up_no_drain_and_no_edit(is_paused):
+    cluster = Scenario(fabric("wh9 he9 wm9 me9 ws9 se9 we9", "hms", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", blocks=9, copies=1)
+    cluster.out_of_reach.add("from_rack")
+    cluster.wait(3)
+    cluster.change(intent.pause, "a", "tenant", paused=is_paused)
+    assert cluster.submit("a", "y", blocks=9, copies=1) is None
+    ask_for(cluster, "m", hosts_of(cluster.situation, cluster.deployment("a")))
+    cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=20)
+    assert cluster.submit("a", "y", blocks=9, copies=1, entries="new") is None
+    cluster.out_of_reach.clear()
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.deployment("a").live_version == 3)
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")

@@ -6,6 +6,7 @@ import pytest
 
 from tasuki.fabric import Refusal
 from tasuki.rollout import Compiled, CompileJob, intent
+from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
 from tests.rollout.test_maintenance import drain
 from tests.rollout.test_making_room import SPINES, FewLarge
@@ -53,6 +54,24 @@ def test_a_split_that_was_only_kept_does_not_rule_out_a_new_one_for_the_same_swi
     assert cluster.release("a").build == halves
 
 
+def test_the_reason_that_no_other_split_will_do_outlasts_later_tries():
+    cluster = with_halves_that_add(5)
+    assert drain(cluster, sorted(SPINES)).state == "blocked"
+    cluster.wait(3 * cluster.policy.retry_move_s)
+    assert "metadata_budget" in {reason.code for reason in cluster.deployment("a").stuck}
+
+
+def test_a_release_that_is_stuck_is_split_again_once_room_for_that_has_come_back():
+    cluster = with_halves_that_add(4)
+    cluster.send_packets = lambda: None
+    cluster.promises.stored["a"][1] = AnyOf(cluster.release("a").build, cluster.other_split)
+    ask_for(cluster, "earlier", cluster.fabric.switches.keys() - SPINES)
+    cluster.until(lambda: progress_of(cluster, "earlier").state != "draining")
+    assert drain(cluster, sorted(SPINES)).state == "blocked"
+    cluster.change(intent.end_maintenance, "earlier", "operator")
+    cluster.until(lambda: cluster.release("a").switches.isdisjoint(SPINES))
+
+
 class AnyOf:
     def __init__(self, *builds) -> None:
         self._builds = builds
@@ -72,3 +91,16 @@ def test_a_drain_is_decided_while_the_search_for_another_split_goes_on():
     cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=40)
     slow.finish()
     cluster.until(lambda: progress_of(cluster, "m").state == "ready")
+
+
+def test_a_release_that_is_stuck_is_split_again_some_time_after_another_was_edited():
+    """That edit may have freed room, and nothing else may ever happen."""
+    cluster = with_halves_that_add(5)
+    splits, compile_halves = [], cluster.compile
+    assert drain(cluster, sorted(SPINES)).state == "blocked"
+    cluster.compile = lambda job: Scenario.compile(cluster, job)
+    assert cluster.submit("b", "x", blocks=1) is None
+    cluster.compile = lambda job: splits.append(job.name) or compile_halves(job)
+    cluster.wait(cluster.policy.split_again_after_s / 2)
+    assert "a" not in splits
+    cluster.until(lambda: "a" in splits)

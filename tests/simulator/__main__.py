@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.simulator.copies import CopyingWorld
+from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
 from tests.simulator.paths import ReturningWorld
@@ -39,6 +40,7 @@ def main() -> None:
     parser.add_argument("--refits", action="store_true", help="the fabric changes, and machines are upgraded")
     parser.add_argument("--stops", action="store_true", help="the cluster is stopped, started and restored")
     parser.add_argument("--liveness", action="store_true", help="one operation at a time, with rest between")
+    parser.add_argument("--interruptions", action="store_true", help="a few at a time, with rest between")
     args = parser.parse_args()
     world = CopyingWorld if args.copies else WritingWorld if args.writes else World
     world = ReturningWorld if args.paths else world
@@ -46,6 +48,7 @@ def main() -> None:
     world = RefittingWorld if args.refits else world
     world = StoppingWorld if args.stops else world
     world = PatientWorld if args.liveness else world
+    world = InterruptedWorld if args.interruptions else world
     if args.replay is not None:
         return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)

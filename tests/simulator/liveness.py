@@ -18,7 +18,6 @@ from tests.simulator.control import Leader
 from tests.simulator.promises import NO_DROPS, expect
 from tests.simulator.world import Weather, World
 
-OPERATIONS = 14
 MAINTENANCES = ("m", "n")
 HANGS_FOR_S = 10.0
 """After this long the shell has killed a worker that hangs, and its job fails."""
@@ -68,6 +67,7 @@ class LeaderWithFrailWorkers(UnluckyLeader):
 
 class PatientWorld(World):
     leader_type = LeaderWithFrailWorkers
+    rounds = 14
 
     def __init__(self, seed: int, log: Callable[[str], None] | None = None, *, is_tight: bool = True) -> None:
         setting = tenants.Setting.of(seed) if is_tight else tenants.ROOMY
@@ -86,21 +86,8 @@ class PatientWorld(World):
 
     def run(self) -> None:
         self.settle()
-        operations = {
-            self._edit: 8,
-            self._edit_side_by_side: 3,
-            self._drain: 4,
-            self._drain_again: 1,
-            self._end_a_drain: 3,
-            self._pause_or_resume: 2,
-            self._lose_jobs: 1,
-            self._set_the_clock_back: 1,
-            self._lose_a_node: 2 * self._may_lose_nodes,
-        }
-        for _ in range(OPERATIONS):
-            [operation] = self.rng.choices(list(operations), list(operations.values()))
-            self.note(f"? {operation.__name__}")
-            self.tick(operation)
+        for _ in range(self.rounds):
+            self._operate()
             self.tick(self.send_packets)
             self.come_to_rest()
 
@@ -136,6 +123,26 @@ class PatientWorld(World):
             expect(not generation.routing.stranded, NO_DROPS, f"at rest: {generation.routing.stranded[:1]}")
 
     # Operations
+
+    def _operations(self) -> dict[Callable[[], None], int]:
+        """Give each operation its weight."""
+        return {
+            self._edit: 8,
+            self._edit_side_by_side: 3,
+            self._drain: 4,
+            self._drain_again: 1,
+            self._end_a_drain: 3,
+            self._pause_or_resume: 2,
+            self._lose_jobs: 1,
+            self._set_the_clock_back: 1,
+            self._lose_a_node: 2 * self._may_lose_nodes,
+        }
+
+    def _operate(self) -> None:
+        operations = self._operations()
+        [operation] = self.rng.choices(list(operations), list(operations.values()))
+        self.note(f"? {operation.__name__}")
+        self.tick(operation)
 
     def _edit_side_by_side(self) -> None:
         for _ in range(3):

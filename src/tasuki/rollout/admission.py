@@ -125,6 +125,11 @@ class _Placing:
     tenant: str | None
     at_rest: bool = False
 
+    @property
+    def stalled(self) -> str | None:
+        """Its deployment, if the release moves ahead of another. At rest that one has not taken over."""
+        return self.deployment if self.move and self.move.successor else None
+
 
 class Admission:
     """The procedures that split and place. `now` gives the latest situation, which any wait makes stale."""
@@ -393,11 +398,11 @@ class Admission:
         placing = _Placing(deployment, chain, decide, move, dry, tenant)
         if move is None and not dry:
             yield from self._right_of_way.give_way()
-        was_at_rest = rest.is_at_rest(self._now())
+        was_at_rest = rest.is_at_rest(self._now(), stalled=placing.stalled)
         outcome = yield from self._place_in_turn(placing)
         if not (may_wait and isinstance(outcome, Refusal)) or outcome.is_final:
             return outcome
-        if was_at_rest and rest.is_at_rest(self._now()):
+        if was_at_rest and rest.is_at_rest(self._now(), stalled=placing.stalled):
             return outcome
 
         outcome = yield from self._place_in_turn(replace(placing, dry=True, at_rest=True))
@@ -419,12 +424,12 @@ class Admission:
         def is_free() -> bool:
             return all(map(self._now().up, planned.hosts())) and isinstance(deciding(self._now()), State)
 
-        yield from rest.until_free(self._now, deadline_s, is_free)
+        yield from rest.until_free(self._now, deadline_s, is_free, stalled=placing.stalled)
         if is_free():
             outcome = yield from self.candidates.accept(placing.deployment, deciding)
             if isinstance(outcome, State):
                 return outcome
-        yield from rest.until_free(self._now, deadline_s)
+        yield from rest.until_free(self._now, deadline_s, stalled=placing.stalled)
         outcome = yield from self._place_in_turn(placing)
         if isinstance(outcome, Refusal) and placing.move is None and not rest.is_at_rest(self._now()):
             raise UnavailableError(f"The room for {placing.chain.name} is not free yet. Try again shortly.")
@@ -441,7 +446,7 @@ class Admission:
 
     def _supposed(self, placing: _Placing) -> Situation:
         """Return the situation on which a dry run is made."""
-        return rest.at_rest(self._now()) if placing.at_rest else self._now()
+        return rest.at_rest(self._now(), stalled=placing.stalled) if placing.at_rest else self._now()
 
     def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
         """Place again whenever another deployment took the room first, or the rollout could not finish."""

@@ -217,6 +217,27 @@ def out_of_reach(situation: Situation, *nodes: str) -> tuple[Reason, ...]:
     return (Reason("out_of_reach", message, subjects=(name, *nodes), remedy=remedy),)
 
 
+def kept_open_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch does not empty, if a rack out of reach has long gone on with superseded routes.
+
+    It learns of new ones from its switches, but not of those in which it has no path.
+    """
+    state, long_ago_s = situation.state, situation.now_s - situation.policy.rebuild_after_s
+    for old in state.generations.values():
+        current = state.current(old.deployment)
+        if old.stage is not Stage.COMMITTED or current is None or current is old:
+            continue
+        if switch not in old.routing.entries or situation.reached(switch, old, Phase.CLOSED):
+            continue
+        for rack in situation.endpoints_of(old) if current.created_s < long_ago_s else ():
+            if not situation.up(rack) and not _admits_nothing(situation, rack, old):
+                name = state.deployments[old.deployment].name
+                message = f"Packets of {name} may still cross {switch}, from {rack}, which is out of reach."
+                remedy = f"Wait until {rack} answers again, or stop it."
+                return (Reason("out_of_reach", message, subjects=(name, switch, rack), remedy=remedy),)
+    return ()
+
+
 def _mark_live(situation: Situation, deployment: Deployment, number: int) -> None:
     note_moments(situation, deployment.id, number, live_s=situation.now_s)
     situation.update_deployment(deployment, live_version=number)

@@ -118,9 +118,9 @@ class Policy:
 
     improve_search_s: float = 12.0
     improve_after_s: float = 10.0
+    """A better split is sought once a release is this old."""
     split_again_after_s: float = 30.0
     """After a failure to replace an earlier compiler's split. It doubles each time."""
-    """A better split is sought once a release is this old."""
     searches_of_a_split: int = 3
     """Each has another seed. They differ by a byte or two on large programs."""
     worthwhile_bytes_share: float = 0.04

@@ -32,15 +32,18 @@ def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> b
     return not situation.reprogramming() and not any(is_between_routes(situation, d) for d in deployments)
 
 
-def is_at_rest(situation: Situation) -> bool:
-    """Say whether nobody holds room that will be released by itself, and no switch is expected back."""
+def is_at_rest(situation: Situation, *, stalled: str | None = None) -> bool:
+    """Say whether nobody holds room that will be released by itself, and no switch is expected back.
+
+    The rollout of a deployment that is known to be `stalled` is not expected to end.
+    """
     if _just_failed(situation):
         return False
-    deployments = situation.state.deployments.values()
+    deployments = [each for each in situation.state.deployments.values() if each.id != stalled]
     return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
 
 
-def at_rest(given: Situation) -> Situation:
+def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
     """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
     situation = given.draft()
     if returning := _just_failed(given):
@@ -48,7 +51,7 @@ def at_rest(given: Situation) -> Situation:
         situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
     state = situation.state
     for deployment in given.state.deployments.values():
-        is_rolling_out = _is_rolling_out(situation, deployment)
+        is_rolling_out = deployment.id != stalled and _is_rolling_out(situation, deployment)
         if is_rolling_out or is_between_routes(situation, deployment):
             for generation in state.generations_of(deployment.id):
                 del state.generations[generation.number]
@@ -82,10 +85,14 @@ def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placed
 
 
 def until_free(
-    now: Callable[[], Situation], deadline_s: float, is_free: Callable[[], bool] = lambda: False
+    now: Callable[[], Situation],
+    deadline_s: float,
+    is_free: Callable[[], bool] = lambda: False,
+    *,
+    stalled: str | None = None,
 ) -> Procedure[None]:
     """Wait until some room is free, or else until it is no use: the fabric is at rest, or the time is up."""
-    yield from until(lambda: now().now_s >= deadline_s or is_at_rest(now()) or is_free())
+    yield from until(lambda: now().now_s >= deadline_s or is_at_rest(now(), stalled=stalled) or is_free())
 
 
 class RightOfWay:

@@ -207,11 +207,20 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
         elif situation.in_service(switch) and not copy.late and not is_dropping:
             is_overdue = situation.now_s > coming.created_s + situation.policy.wait_for_a_spare_s
             is_unobtainable = switch in state.under_maintenance() or (
-                state.node(switch).blocked and is_overdue
+                state.node(switch).blocked
+                and (is_overdue or _runs_where_it_did(situation, deployment, coming))
             )
             if not (is_unobtainable and deployment.is_stuck_on(coming)):
                 return True
     return False
+
+
+def _runs_where_it_did(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    """Say whether a new version would put the same traffic on the same copies, so that to wait gains nothing."""
+    serving = situation.state.release(deployment.serving)
+    if serving is None or serving.version == coming.version or serving.chain != coming.chain:
+        return False
+    return list(map(set, situation.hosts(serving))) == list(map(set, situation.hosts(coming)))
 
 
 def lent_releases(situation: Situation, *, besides: str | None = None) -> set[int]:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from tasuki.fabric import Reason
+from tasuki.rollout.generations import kept_open_unheard
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
@@ -47,7 +48,9 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
             blocked[switch] = node.recalled
         elif is_standing and any(_is_lasting(situation, reason, node, request) for reason in node.blocked):
             blocked[switch] = node.blocked
-        elif reasons := may_carry_unheard(situation, switch):
+        elif (reasons := may_carry_unheard(situation, switch)) or (
+            node.admin_state is AdminState.DRAINING and (reasons := kept_open_unheard(situation, switch))
+        ):
             blocked[switch] = reasons
     if len(drained) == len(request.switches):
         return MaintenanceProgress("ready", tuple(drained), {})

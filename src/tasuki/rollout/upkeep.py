@@ -39,15 +39,16 @@ class _Failures:
 
 
 @dataclass(frozen=True, slots=True)
-class _Insisting:
-    """A release that met a `refusal` at `since_s`, and for which room or another split is being sought."""
+class _Insisted:
+    """The searches in vain for room or another split, and the hindrances and releases that the last met."""
 
-    release: Release
-    refusal: Refusal
-    since_s: float
+    failures: _Failures
+    hindrances: frozenset[str]
+    targets: frozenset[int | None]
 
 
 _WHY_IT_MOVES = "It moves off switches or links that are dead, blocked, retired or under maintenance."
+_STILL_SEEKING = Refusal((Reason("rollout", "No other placement has been found yet. The search goes on."),))
 
 
 class Upkeep:
@@ -61,7 +62,9 @@ class Upkeep:
         self._most_searches = max(1, splitters // _SPLITTERS_FOR_A_SEARCH)
         self._moving: set[str] = set()
         self._improving: set[str] = set()
-        self._insisting: dict[str, _Insisting] = {}
+        self._awaited_since_s: dict[str, float] = {}
+        self._first_refusals: dict[str, Refusal] = {}
+        self._insisted: dict[str, _Insisted] = {}
         self._demands: Hashable = None
         self._moves_made: Counter[str] = Counter()
         self._searches = Searches(now().now_s, now().policy)
@@ -73,15 +76,15 @@ class Upkeep:
     def due(self) -> Iterator[Procedure[None]]:
         """Yield the work that should begin now."""
         situation = self._now()
-        for name, move in wanted_moves(situation).items():
-            if name not in self._moving and _may_try_moving(situation, name, move):
+        moves = wanted_moves(situation)
+        self._insisted = {name: each for name, each in self._insisted.items() if name in moves}
+        for name, move in moves.items():
+            if name in self._moving:
+                continue
+            if _may_try_moving(situation, name, move) or self._may_insist_again(situation, name, move):
                 self._moving.add(name)
                 yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
-        for name, search in list(self._insisting.items()):
-            if situation.now_s > search.since_s + situation.policy.stalled_after_s:
-                # The search goes on, and may take minutes. Drains are decided without it meanwhile.
-                del self._insisting[name]
-                yield _report_stuck(search.release, search.refusal)
+        yield from self._report_overdue(situation, moves)
         if found := self._next_outdated(situation):
             deployment, release = found
             self._improving.add(deployment.id)
@@ -96,17 +99,34 @@ class Upkeep:
 
     # Moves
 
+    def _report_overdue(self, situation: Situation, moves: dict[str, Move]) -> Iterator[Procedure[None]]:
+        """Report the moves that have long been neither made nor given up, whatever keeps them.
+
+        The search goes on, and may take minutes. Drains are decided without it meanwhile.
+        """
+        state, policy = situation.state, situation.policy
+        patience_s = policy.stalled_after_s + policy.patience_s(len(state.requested()))
+        earlier, self._awaited_since_s = self._awaited_since_s, {}
+        for name, move in moves.items():
+            deployment, since_s = state.deployments[name], earlier.get(name, situation.now_s)
+            release = _stuck_if_it_fails(state, deployment, move)
+            if deployment.is_stuck_on(release):
+                continue
+            if situation.now_s > since_s + patience_s:
+                yield _report_stuck(release, self._first_refusals.get(name, _STILL_SEEKING))
+            else:
+                self._awaited_since_s[name] = since_s
+
     def _move(self, deployment: Deployment, move: Move) -> Procedure[None]:
         """Make a move, or report that it cannot be made, so that no drain waits for it."""
         situation = self._now()
         setbacks = situation.memory.moves
         # It counts as failed until it has succeeded, so that an error is not repeated at once.
-        is_first_try = deployment.id not in setbacks
         setback = situation.setback(setbacks.get(deployment.id), _facts(situation, move), ())
         setbacks[deployment.id] = setback
         stuck_on = _stuck_if_it_fails(situation.state, deployment, move)
         try:
-            outcome = yield from self._try_moving(deployment, move, is_first_try=is_first_try)
+            outcome = yield from self._try_moving(deployment, move)
         except ConflictError:
             raise
         except Exception as error:
@@ -120,11 +140,11 @@ class Upkeep:
             yield from _report_stuck(stuck_on, outcome)
         else:
             setbacks.pop(deployment.id, None)
+            self._insisted.pop(deployment.id, None)
+            self._awaited_since_s.pop(deployment.id, None)
             self._moves_made[deployment.id] += 1
 
-    def _try_moving(
-        self, deployment: Deployment, move: Move, *, is_first_try: bool
-    ) -> Procedure[State | Refusal]:
+    def _try_moving(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal]:
         """Place a release again. If it fits nowhere, others move or it is split again, but not each time.
 
         If a target cannot move at all, the version that serves still may.
@@ -133,9 +153,12 @@ class Upkeep:
             message = "It has been placed again several times, and each rollout was obstructed."
             return Refusal((Reason("rollout", message),))
         outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, Compiled(move.old.build, {}))
-        may_insist = not move.successor and (is_first_try or not deployment.is_stuck_on(move.old))
-        if isinstance(outcome, Refusal) and may_insist:
+        if isinstance(outcome, Refusal) and self._is_worth_insisting(deployment, move):
             outcome = yield from self._insist(deployment, move, outcome)
+        elif isinstance(outcome, Refusal) and deployment.is_stuck_on(move.old):
+            # No other split was tried this time, so what was found against those still stands.
+            against_splits = tuple(reason for reason in deployment.stuck if reason.code == "metadata_budget")
+            outcome = Refusal(tuple(dict.fromkeys(outcome.reasons + against_splits)))
 
         latest = self._now().state.deployments.get(deployment.id)
         ahead = _move_ahead_of_target(self._now(), latest) if latest and not move.successor else None
@@ -146,19 +169,44 @@ class Upkeep:
             return moved if isinstance(moved, State) else outcome
         return outcome
 
+    def _may_insist_again(self, situation: Situation, name: str, move: Move) -> bool:
+        """Say whether room may have come free while it was too soon to search again, and no longer is."""
+        earlier, setback = self._insisted.get(name), situation.memory.moves.get(name)
+        if earlier is None or setback is None or move.successor or earlier.targets == _targets(situation):
+            return False
+        is_too_soon = situation.now_s < setback.last_s + situation.policy.retry_move_s
+        return earlier.failures.allow_another(situation) and not is_too_soon
+
+    def _is_worth_insisting(self, deployment: Deployment, move: Move) -> bool:
+        """That takes long, so it is repeated once a switch is back or a deployment gone, or else rarely."""
+        if move.successor:
+            return False
+        earlier = self._insisted.get(deployment.id)
+        if earlier is None or not deployment.is_stuck_on(move.old):
+            return True
+        situation = self._now()
+        if not earlier.hindrances <= _hindrances(situation):
+            return True
+        return earlier.targets != _targets(situation) and earlier.failures.allow_another(situation)
+
     def _insist(self, deployment: Deployment, move: Move, refusal: Refusal) -> Procedure[State | Refusal]:
         """Have others moved for a release that fits nowhere, or else split it again."""
         old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
-        self._insisting[deployment.id] = _Insisting(old, refusal, self._now().now_s)
+        hindrances, targets = _hindrances(self._now()), _targets(self._now())
+        self._first_refusals[deployment.id] = refusal
         try:
             if lacks_room(refusal) and (
                 state := (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
             ):
                 return state
             subject = subject_of(self._now().state, deployment, old)
-            return (yield from self._admission.first_split_that_fits(subject, fit))
+            outcome = yield from self._admission.first_split_that_fits(subject, fit)
         finally:
-            self._insisting.pop(deployment.id, None)
+            del self._first_refusals[deployment.id]
+        earlier = self._insisted.get(deployment.id)
+        failures = _Failures(earlier.failures.count + 1 if earlier else 1, self._now().now_s)
+        self._insisted[deployment.id] = _Insisted(failures, hindrances, targets)
+        return outcome
 
     def _make_room(self, deployment: Deployment, old: Release, why: str) -> Procedure[State | None]:
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
@@ -279,6 +327,15 @@ def subject_of(state: State, deployment: Deployment, release: Release) -> Subjec
     if version is None:
         raise ConflictError(f"{deployment.name} has changed meanwhile.")
     return Subject(deployment.id, deployment.name, release.version, version.document, release.chain.service)
+
+
+def _hindrances(situation: Situation) -> frozenset[str]:
+    """Name the switches that a move cannot use, and the deployments that hold room."""
+    return situation.switches_to_avoid().union(situation.state.deployments)
+
+
+def _targets(situation: Situation) -> frozenset[int | None]:
+    return frozenset(each.target for each in situation.state.deployments.values())
 
 
 def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedure[None]:
@@ -405,13 +462,17 @@ def _long_blocked(situation: Situation, release: Release) -> set[str]:
 
 
 def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) -> bool:
-    """Say whether its copies have long been ready, and the routes to them would do harm."""
+    """Say whether its copies have long been ready, and the routes to them would do harm.
+
+    A target may wait for a rack that is down. A move ahead of it may not: drains and edits wait for that.
+    """
     setback = situation.memory.routes.get(deployment.id)
     if setback is None or coming.serial == deployment.serving:
         return False
     has_its_endpoints = all(situation.up(port.endpoint) for port in coming.chain.service.ports)
-    since_s = max(setback.first_s, coming.created_s)
-    return has_its_endpoints and situation.now_s > since_s + situation.policy.move_after_s
+    if not has_its_endpoints and coming.serial == deployment.target:
+        return False
+    return situation.now_s > max(setback.first_s, coming.created_s) + situation.policy.move_after_s
 
 
 def _holds_up_a_drain(situation: Situation, deployment: Deployment, held: Release) -> bool:
