@@ -7,12 +7,14 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
-from tasuki.rollout import AdminState, intent
+from tasuki.rollout import AdminState, CallJob, RouteBatch, intent
 from tasuki.rollout.hardware import changes, trial
 from tasuki.rollout.hardware.records import RESTART, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
 from tasuki.rollout.jobs import run_here
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.tenants import MODEL
 from tests.support.fabrics import without
@@ -182,3 +184,65 @@ def test_an_upgrade_that_waits_for_a_racks_last_switch_does_not_hold_up_the_reti
     assert cluster.submit("a", "Ab", pps=2000) is None
     cluster.wait(2)
     cluster.change_to(wanted)
+
+
+def with_tables_on_one_leaf_of_each_rack() -> Refit:
+    """Deployment a is on w. Its next version fits only e, which can be drained while f serves its rack."""
+    made = fabric("vs9 ws9 es9 fs9 vt9 wt9 et9 ft9", "we", from_rack="vw", to_rack="ef")
+    cluster = Refit(made)
+    build = cluster.build("a", "x", blocks=9, copies=1)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset("e")))
+    cluster.settle()
+    return cluster
+
+
+def give_up_the_uplink_of_f(cluster: Refit, how: str) -> int:
+    if how == "retire":
+        endpoints = {**cluster.fabric.endpoints, "to_rack": Endpoint("to_rack", ("e",))}
+        return cluster.apply(replace(cluster.fabric, endpoints=endpoints))
+    options = {"name": "link", "switches": (), "author": "operator", "allow_drops": False}
+    return cluster.refit(partial(intent.request_maintenance, links=[("f", "to_rack")], **options))
+
+
+@pytest.mark.parametrize("how", ["drain", "retire"])
+@pytest.mark.parametrize("is_during_the_trial", [False, True])
+def test_a_link_is_not_given_up_if_a_paused_version_needs_it_to_go_live(how, is_during_the_trial):
+    cluster = with_tables_on_one_leaf_of_each_rack()
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    slow = SlowJobs(cluster, lambda job: isinstance(job, CallJob))
+    if is_during_the_trial:
+        ticket = give_up_the_uplink_of_f(cluster, how)
+        cluster.until(lambda: slow.held)
+    assert cluster.submit("a", "y", blocks=9, copies=1) is None
+    slow.finish()
+    if not is_during_the_trial:
+        ticket = give_up_the_uplink_of_f(cluster, how)
+    leader = cluster.leader
+    cluster.until(lambda: ticket in leader.answers)
+    assert [reason.code for reason in leader.answers[ticket].reasons] == ["paused"]
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+
+
+@pytest.mark.parametrize("how", ["drain", "retire"])
+def test_a_link_is_given_up_once_the_rollout_that_needs_it_has_finished(how):
+    cluster = with_tables_on_one_leaf_of_each_rack()
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    assert cluster.submit("a", "y", blocks=9, copies=1) is None
+    leader, ticket = cluster.leader, give_up_the_uplink_of_f(cluster, how)
+    cluster.wait(7)
+    assert ticket not in leader.answers
+    slow.finish()
+    cluster.until(lambda: ticket in leader.answers)
+    assert not leader.answers[ticket].reasons
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+
+
+def test_an_edit_is_not_acknowledged_if_it_needs_a_link_that_a_granted_change_will_retire():
+    cluster = with_tables_on_one_leaf_of_each_rack()
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    cluster._report = lambda machine: None  # The change waits for its new rack to be started.
+    endpoints = {name: Endpoint(name, ("e",)) for name in ("to_rack", "unused_rack")}
+    wanted = replace(cluster.fabric, endpoints={**cluster.fabric.endpoints, **endpoints})
+    assert not cluster.ask_for(wanted).reasons
+    assert cluster.submit("a", "y", blocks=9, copies=1).reasons[0].code == "no_path"

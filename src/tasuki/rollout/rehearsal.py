@@ -11,12 +11,13 @@ planner may get through sooner. But if it does not, the fabric does come to rest
 This file says what is rehearsed, and on which fabrics. `walkthrough.py` does it.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Routing, is_overloaded
 from tasuki.rollout import rest
+from tasuki.rollout.hardware import changes
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import charges_of, largest_charge
@@ -58,6 +59,8 @@ def rehearse(
         if _spoiled_rollout(before, absent, draft, walkthroughs[absent], besides=deployment.id):
             message = "Another deployment's rollout, which is not finished, needs the same switches or links."
             return Obstacle((Reason("rollout", message, remedy="Try again once that has finished."),))
+    if obstacle := _obstacle_on_the_coming_fabric(draft, deployment, release):
+        return obstacle
     if release.serial == deployment.interim:
         # The version that waits behind it is rehearsed from where this one will be.
         moved = draft.draft()
@@ -71,6 +74,17 @@ def rehearse(
     else:
         schedules = [each.schedule() for each in walkthroughs.values()]
     return Rehearsed(merged(schedules), {release.serial: detour})
+
+
+def _obstacle_on_the_coming_fabric(
+    draft: Situation, deployment: Deployment, release: Release
+) -> Obstacle | None:
+    """Rehearse a release without the links that are to go, since their trial did not know of it."""
+    if not changes.is_ahead_of_the_planner(draft.state):
+        return None
+    coming = changes.foreseen(draft)
+    walkthrough = Walkthrough(coming, granted_switches(coming))
+    return next(walkthrough.roll_out(deployment, coming.state.releases[release.serial]), None)
 
 
 def _absences(situation: Situation, absent: frozenset[str]) -> list[frozenset[str]]:
@@ -93,10 +107,12 @@ def _without_cache(given: Situation) -> Situation:
     return replace(given, memory=Memory(faults=given.memory.faults))
 
 
-def grants(situation: Situation) -> frozenset[str | int]:
-    """Name what is granted only if it spoils no rollout: drains by their switches, and reserved detours."""
-    detours = (serial for serial, release in situation.state.releases.items() if release.detour_load)
-    return frozenset((*granted_switches(situation), *detours))
+def grants(situation: Situation) -> frozenset[Hashable]:
+    """Name what is granted only if it spoils no rollout: drains, reserved detours and changes of fabric."""
+    state = situation.state
+    detours = (serial for serial, release in state.releases.items() if release.detour_load)
+    wanted = [state.topology.change.wanted] if state.topology and state.topology.change else []
+    return frozenset((*granted_switches(situation), *detours, *changes.links_asked_for(state), *wanted))
 
 
 def _reserve_detour(
@@ -140,6 +156,25 @@ def rehearse_drain(
                 return Refusal(reasons)
         schedules.append(after.schedule())
     return Rehearsed(merged(schedules), detours)
+
+
+def rehearse_change(before: Situation, after: Situation, releases: Collection[int]) -> Refusal | None:
+    """Say whether one of these releases could no longer be rolled out, once links or switches have gone."""
+    absent = granted_switches(after)
+    if not any(coming.serial in releases for _, coming in unfinished(after)):
+        return None
+    walkthrough = Walkthrough(after, absent)
+    spoiled = _spoiled_rollout(before, absent, after, walkthrough, besides=None, among=releases)
+    if spoiled is None:
+        return None
+    name = spoiled.name
+    if spoiled.paused and after.state.is_held(spoiled):
+        message = f"Version {spoiled.version} of {name}, which is paused, could then not go live."
+        return Refusal(
+            (Reason("paused", message, subjects=(name,), remedy=f"Resume the rollout of {name}."),)
+        )
+    message = f"The rollout of {name} could then not finish."
+    return Refusal((Reason("rollout", message, subjects=(name,), remedy="Try again once it has finished."),))
 
 
 def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dict[str, tuple[Reason, ...]]:
@@ -211,6 +246,7 @@ def _spoiled_rollout(
     walkthrough: Walkthrough,
     *,
     besides: str | None,
+    among: Collection[int] | None = None,
 ) -> Deployment | None:
     """Walk through the unfinished rollouts, and find one that meets an obstacle which it did not `before`.
 
@@ -219,12 +255,15 @@ def _spoiled_rollout(
     for deployment, coming in unfinished(after):
         if deployment.id == besides or walkthrough.has_only_the_flip_left(deployment, coming):
             continue
+        if among is not None and coming.serial not in among:
+            continue
         if not (failing := _failing_steps(walkthrough, deployment, coming)):
             continue
         # That it fails anyway is no excuse if it does so only until other rollouts have ended.
         for earlier in (before, _with_others_finished(before, deployment)):
             as_it_was = Walkthrough(_without_cache(earlier), absent_before)
-            if not failing <= _failing_steps(as_it_was, deployment, earlier.state.releases[coming.serial]):
+            owner, release = earlier.state.deployments[deployment.id], earlier.state.releases[coming.serial]
+            if not failing <= _failing_steps(as_it_was, owner, release):
                 return deployment
     return None
 

@@ -643,6 +643,7 @@ OUTLINED_TABLES = (
     "tenants",
     "steps",
     "resting",
+    "topologies",
 )
 _NEVER_SEEN = Node()
 

@@ -440,11 +440,12 @@ class Walkthrough:
 
     def _is_indispensable(self, switch: str, release: Release, hosts: _Hosts) -> bool:
         """Say whether the planner would keep a switch for a release, even one whose flows are stranded."""
-        neighbours = self._situation.fabric.neighbours
-        uplinks = [
-            set(neighbours.get(port.endpoint, ())) - self._absent for port in release.chain.service.ports
-        ]
-        return (switch,) in hosts or {switch} in uplinks
+        fabric = self._situation.fabric
+        for port in release.chain.service.ports:
+            uplinks = set(fabric.neighbours.get(port.endpoint, ())) - self._absent
+            if {each for each in uplinks if {port.endpoint, each} not in fabric.drained_links} == {switch}:
+                return True
+        return (switch,) in hosts
 
     def _are_roomy(self, links: Collection[tuple[str, str]], room: _Room, more: Sequence[Load]) -> bool:
         """Say whether some links have ample room, even with `more` loads on them."""
@@ -478,7 +479,14 @@ class Walkthrough:
         return self._hosts(release, self._held(release) if is_stuck else None)
 
     def _is_as_placed(self, release: Release, hosts: _Hosts) -> bool:
-        return hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries)
+        is_whole = hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries)
+        return is_whole and not self._uses_a_drained_link(release)
+
+    def _uses_a_drained_link(self, release: Release) -> bool:
+        drained = self._situation.fabric.drained_links
+        return bool(drained) and not drained.isdisjoint(
+            map(frozenset, release.placement.links(release.chain))
+        )
 
     def _is_at_rest(self, generation: Generation) -> bool:
         return generation.missing <= self._absent and generation.routing.lasting.isdisjoint(self._absent)
@@ -486,7 +494,8 @@ class Walkthrough:
     def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
         """Return a release's routes on these copies. Those that are in use will do, if they are to last."""
         newest = self._newest.get(deployment)
-        if newest and (newest.release, newest.hosts) == (release.serial, hosts) and self._is_at_rest(newest):
+        is_in_use = newest is not None and (newest.release, newest.hosts) == (release.serial, hosts)
+        if newest and is_in_use and self._is_at_rest(newest) and not self._uses_a_drained_link(release):
             return newest.routing
         if (release.serial, hosts) not in self._routed:
             job = self._job(deployment, release, hosts)

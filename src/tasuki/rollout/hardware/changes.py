@@ -20,11 +20,12 @@ from typing import Any
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
+from tasuki.place import Network
 from tasuki.rollout import accounts, generations, intent, losses
 from tasuki.rollout.hardware.misfits import conflicts, crowded_switches, is_outdated, misfits, overloads
 from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.situation import Situation, in_words
+from tasuki.rollout.situation import Memory, Situation, in_words
 from tasuki.rollout.state import Maintenance, Release, Stage, State, link_ends
 
 
@@ -179,9 +180,31 @@ def advance(situation: Situation) -> None:
 def follow_drained_links(situation: Situation) -> None:
     """Take from the planner the links that any maintenance names, and give it back the others."""
     state = situation.state
-    asked = frozenset(link for request in state.maintenance.values() for link in request.links)
+    asked = links_asked_for(state)
     if asked != (state.topology.drained_links if state.topology else frozenset()):
         _update(situation, revise=True, drained_links=asked)
+
+
+def links_asked_for(state: State) -> frozenset[Ends]:
+    return frozenset(link for request in state.maintenance.values() for link in request.links)
+
+
+def is_ahead_of_the_planner(state: State) -> bool:
+    """Say whether a change or a link's drain has been granted, and the planner still has the old fabric."""
+    topology = state.topology
+    if topology and topology.change and not topology.is_under_way:
+        return True
+    return not links_asked_for(state) <= (topology.drained_links if topology else frozenset())
+
+
+def foreseen(given: Situation) -> Situation:
+    """Return a draft on the fabric that the planner will get. Nothing in it has moved yet."""
+    topology = replace(topology_of(given), drained_links=links_asked_for(given.state))
+    if topology.change:
+        topology = replace(topology, change=replace(topology.change, step=Step.MOVING))
+    draft = replace(given.draft(), network=Network(topology.planned()))
+    forget_lost_detours(draft.state, draft.fabric)
+    return replace(draft, memory=Memory(faults=given.memory.faults))
 
 
 def start_moving(situation: Situation, change: FabricChange) -> None:

@@ -3,6 +3,9 @@
 The deployments that are in the way are moved by the real placer, through the real gate and rehearsal. Each is
 then routed on what will be left, without the switches that are away now. It runs in a worker, and may be out
 of date when it ends. A change that no longer fits by then waits and says why, and still breaks nothing.
+
+Nor may it leave an acknowledged version with no way to go live. The unfinished rollouts are rehearsed in the
+trial, those that began during it when it is stored, and later ones before their own acknowledgement.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -13,7 +16,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import View
-from tasuki.rollout import intent, rest
+from tasuki.rollout import intent, rehearsal, rest
 from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.hardware.misfits import misfits
@@ -25,7 +28,10 @@ from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State
 from tasuki.rollout.upkeep import wanted_moves
+from tasuki.rollout.walkthrough import unfinished
 from tasuki.split import Limits
+
+_MOST_TRIALS = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,7 +54,32 @@ def try_and_commit(
     *,
     dry: bool,
 ) -> Procedure[Verdict]:
-    """Try what `decide` does to the fabric, and store that unless it fails or the run is `dry`."""
+    """Try what `decide` does to the fabric, and store that unless it fails or the run is `dry`.
+
+    If only a rollout stands in the way, it waits a while for that to finish.
+    """
+    deadline_s = now().now_s + now().policy.stalled_after_s
+
+    def is_wait_over(names: tuple[str, ...]) -> bool:
+        return now().now_s > deadline_s or all(each.name not in names for each, _ in unfinished(now()))
+
+    for _ in range(_MOST_TRIALS):
+        verdict = yield from _try_once(now, admission, decide, dry=dry)
+        if [reason.code for reason in verdict.reasons] != ["rollout"]:
+            break
+        yield from until(partial(is_wait_over, verdict.reasons[0].subjects))
+        if now().now_s > deadline_s:
+            break
+    return verdict
+
+
+def _try_once(
+    now: Callable[[], Situation],
+    admission: Admission,
+    decide: Callable[[Situation], State | Refusal],
+    *,
+    dry: bool,
+) -> Procedure[Verdict]:
     before = now()
     asked = decide(before)
     if isinstance(asked, Refusal):
@@ -81,7 +112,11 @@ def try_and_commit(
     def decide_on_the_same_fabric(situation: Situation) -> State | Refusal:
         if _links_and_fabric(situation.state) != _links_and_fabric(before.state):
             raise ConflictError("The fabric changed while this was being tried. Ask again.")
-        return decide(situation)
+        decided, untried = decide(situation), situation.state.releases.keys() - before.state.releases.keys()
+        if isinstance(decided, Refusal) or not untried:
+            return decided
+        coming = changes.foreseen(replace(situation, state=decided))
+        return rehearsal.rehearse_change(situation, coming, untried) or decided
 
     outcome = yield from commit(decide_on_the_same_fabric)
     return Verdict(reasons=outcome.reasons) if isinstance(outcome, Refusal) else verdict
@@ -115,6 +150,8 @@ def _try(
     for deployment in state.deployments.values():
         if state.current(deployment.id):
             reasons += _about(deployment, _harm_to(deployment.id, before, draft)[:1])
+    if not reasons and (refusal := rehearsal.rehearse_change(before, draft, state.releases.keys())):
+        reasons += refusal.reasons
     return replace(verdict, reasons=tuple(reasons))
 
 
