@@ -276,3 +276,14 @@ async def test_a_repeated_edit_says_again_how_many_writes_it_discarded(app, raci
     await app.put(PLAIN.keys())
     assert first["discarded_writes"] == 1 + racing
     assert (await app.put(NO_OLD_RULE.keys(), key="k")).json() == first
+
+
+async def test_the_repeat_of_an_edit_that_is_still_being_decided_gets_its_answer_and_joins_no_line(app):
+    await app.put(PLAIN.keys())
+    refused = NO_OLD_RULE.keys() | {"demand": [{"from": 1, "to": 2, "pps": 1e8, "packet_bytes": 1000}]}
+    first = await app.begin(app.put(refused, key="k"))
+    repeat = await app.let_in(app.put(refused, key="k"))
+    app.go_on()
+    assert (await first).status_code == 409
+    app.leader.workers.holds = True
+    assert (await asyncio.wait_for(repeat, 30)).json() == (await first).json()

@@ -21,6 +21,7 @@ from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
+from tasuki.control.repeats import SharedAnswers
 from tasuki.control.request import Request, read_request
 from tasuki.control.saving import Checkpoints, read_cells
 from tasuki.control.settings import OrchestratorSettings
@@ -145,6 +146,7 @@ class Leader:
         self._has_ended = False
         self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._edits: set[asyncio.Task[Any]] = set()
+        self.repeats = SharedAnswers()
         self.entries: Entries = Entries(
             term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
         )
