@@ -4,7 +4,9 @@
 node is lost for good, a leader dies or a drain ends while an edit or a move is half done.
 """
 
+import math
 from collections.abc import Callable
+from dataclasses import replace
 
 from tests.simulator.liveness import PatientWorld
 
@@ -13,6 +15,12 @@ GAPS_IN_TICKS = (0, 1, 2, 3, 5, 8, 13)
 
 class InterruptedWorld(PatientWorld):
     rounds = 8
+
+    def __init__(self, seed: int, log: Callable[[str], None] | None = None, *, is_tight: bool = True) -> None:
+        super().__init__(seed, log, is_tight=is_tight)
+        if self.has_no_luck:
+            # No node fails in these, so the schedule alone must do: no obstructed rollout is placed again.
+            self.policy = replace(self.policy, move_after_s=math.inf)
 
     def _operations(self) -> dict[Callable[[], None], int]:
         more = {

@@ -1,7 +1,7 @@
 """Gives a repeated request the answer of the one that it repeats, if that is still being worked on.
 
-A refusal is not stored. So a client that gives up before a slow one comes, and asks again, would only join the
-line behind itself, and never hear an answer.
+A refusal is not stored. So a client that gives up before a slow one comes, and asks again, would only join
+the line behind itself, and never hear an answer.
 """
 
 import asyncio

@@ -216,7 +216,7 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
 
 
 def _runs_where_it_did(situation: Situation, deployment: Deployment, coming: Release) -> bool:
-    """Say whether a new version would put the same traffic on the same copies, so that to wait gains nothing."""
+    """Say whether a new version would put the same traffic on the same copies. Waiting gains nothing."""
     serving = situation.state.release(deployment.serving)
     if serving is None or serving.version == coming.version or serving.chain != coming.chain:
         return False
