@@ -250,7 +250,7 @@ async def test_a_streams_watchers_read_on_while_the_tenant_is_over_its_read_rate
     await app.put(PLAIN.keys(route(1, 11)))
     await app.leader.entries.read("app", list_millions)
     assert (await app.http.get(f"{PATH}/entries")).status_code == 429
-    switch = SimpleNamespace(leader=app.leader, found=app.leader.state.named("app"))
+    switch = SimpleNamespace(leader=app.leader, found=app.leader.state.named("app"), serving=None)
     assert await notifying._look(switch, lambda view: view.rows_that_time_out("routes")) == {}
 
 

@@ -247,3 +247,13 @@ def test_a_derived_p4info_describes_them_as_p4c_does(new_switch):
     assert [
         t.preamble.alias for t in derived.tables if t.idle_timeout_behavior == p4i.Table.NOTIFY_CONTROL
     ] == ["hosts"]
+
+
+def test_an_edit_that_keeps_entries_keeps_a_crc_that_it_does_not_name(new_switch):
+    crc = {"calculation": "calc", "polynomial": "0x3d65", "final_xor_value": 7}
+    switch = new_switch(entries={"crc_entries": [crc]}, **externs.KEYS)
+    (before,) = findings(switch, frame(1))
+    switch.deploy(keep_entries=True, **externs.KEYS)
+    assert findings(switch, frame(1))[0].crc16 == before.crc16
+    switch.deploy(**externs.KEYS)
+    assert findings(switch, frame(1))[0].crc16 != before.crc16

@@ -11,6 +11,7 @@ from tasuki.fabric import dump_fabric
 from tasuki.workload import clos
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body
 from tests.support.programs import samples
+from tests.support.programs.lab import Shape, route
 from tests.support.waiting import eventually
 
 NODES = len(FABRIC.switches) + len(FABRIC.endpoints)
@@ -227,6 +228,14 @@ def test_a_small_fabric_shows_its_names_and_the_load_on_its_links(page, visit, r
     visit()
     expect(page.locator(".map .label")).to_have_count(NODES)
     expect(page.locator(".map .load-2, .map .load-3").first).to_be_attached()
+
+
+def test_values_that_are_too_wide_for_a_double_are_shown_exactly(page, visit, rig):
+    keys = Shape().keys(route(1, (1 << 64) - 3))
+    keys["program"] = json.loads(json.dumps(keys["program"]).replace('"bitwidth": 16', '"bitwidth": 64'))
+    rig.deploy("wide", rig.vni(), **keys)
+    visit(view="entries", deployment="wide", table="routes")
+    expect(page.get_by_text("route(value=0xfffffffffffffffd)")).to_be_visible()
 
 
 def test_a_tenant_sees_its_entries_and_traces_a_packet(page, visit, rig):

@@ -182,11 +182,15 @@ class Entries:
             view = writes.view(release)
             reading = Reading(release.version, writes.revision, pick(view))
         if is_charged:
-            reader = deployment.tenant or deployment.id
-            await asyncio.sleep(self._read_rates.wait_s(reader, view.listed, time.monotonic()))
+            await self.pay_for_listing(deployment, view.listed)
         if reading.revision > writes.feeding.revision:
             await self._wait(writes, live=0)
         return reading
+
+    async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
+        """Wait until a tenant's rate allows it to have read so many entries."""
+        reader = deployment.tenant or deployment.id
+        await asyncio.sleep(self._read_rates.wait_s(reader, count, time.monotonic()))
 
     # For the one edit of a deployment whose turn it is
 

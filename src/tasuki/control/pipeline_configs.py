@@ -96,12 +96,12 @@ def with_settings_kept(earlier_body: bytes, body: bytes, *, is_undo: bool) -> by
     """Add to a document that keeps entries the last version's settings. Return None if it lacks none.
 
     Its author may never have seen those that a controller added, and the entries could not be kept without.
-    An undo goes back to its own value sets, since each change of those is a version.
+    An undo goes back to its own value sets and CRCs, since each change of those is a version.
     """
     earlier, keys = (msgspec.json.decode(each, type=dict[str, msgspec.Raw]) for each in (earlier_body, body))
     kept = _settings_in(earlier, keys["program"])
     if is_undo:
-        kept = replace(kept, value_sets={})
+        kept = replace(kept, value_sets={}, crcs={})
     if kept == Settings():
         return None
     entries = _entries_in(keys)
@@ -110,6 +110,7 @@ def with_settings_kept(earlier_body: bytes, body: bytes, *, is_undo: bool) -> by
         rated_meters=kept.rated_meters - own.rated_meters,
         digests=kept.digests - own.digests,
         value_sets={name: members for name, members in kept.value_sets.items() if name not in own.value_sets},
+        crcs={name: crc for name, crc in kept.crcs.items() if name not in own.crcs},
     )
     if lacking == Settings():
         return None

@@ -30,6 +30,7 @@ class Contents:
         self._free_cells: dict[Space, tuple[int, set[int | None]]] = {}
         # For each space whose groups have been asked about: the calls of all their lists.
         self._listed_calls: dict[Space, int] = {}
+        self.fixed_views: list[FixedView] = []
         for space, held in (spaces or {}).items():
             self.fill(space, held)
 
@@ -58,6 +59,8 @@ class Contents:
             self.size_bytes += len(key) + len(value)
             for source in items.sources_in(items.body_in(value)):
                 self._users.setdefault((source.space, source.key), {})[space, key] = None
+        for view in self.fixed_views:
+            view.note_change(space, key, old, value)
         if space in self._listed_calls:
             self._listed_calls[space] += items.own_calls_in(space.kind, value) if value else 0
             self._listed_calls[space] -= items.own_calls_in(space.kind, old) if old else 0
@@ -115,7 +118,7 @@ class View:
 
         Of two rows with one priority, the one that wins comes first.
         """
-        held = self._contents.spaces.get(space, {})
+        held = self.items_in(space)
         self.listed += len(held)
         entities = self._decoded(space, list(held), list(held.values()))
         rates = dict(self._rates_for(space))
@@ -123,7 +126,7 @@ class View:
 
     def rows_that_time_out(self, table: str) -> dict[bytes, TimedRow]:
         """Return a table's items that have an idle time-out. They are left packed, since few ever matter."""
-        held = self._contents.spaces.get(Space(Kind.ROW, table), {})
+        held = self.items_in(Space(Kind.ROW, table))
         written_at = self._written_at.get(Space(Kind.ROW, table), {})
         timed = ((key, value) for key, value in held.items() if items.has_idle_timeout(value))
         return {key: TimedRow(value, written_at.get(key, 0)) for key, value in timed}
@@ -140,7 +143,7 @@ class View:
         return self._contents.spaces.get(space, {}).get(key)
 
     def count(self, space: Space) -> int:
-        return len(self._contents.spaces.get(space, ()))
+        return len(self.items_in(space))
 
     def find(self, like: Entity) -> Entity | None:
         """Look up the entity that has the same key."""
@@ -155,6 +158,10 @@ class View:
     def default_of(self, table: str) -> Entity:
         """Return a table's default action, which is the program's own unless one has been set."""
         return self.find(DefaultAction(table)) or DefaultAction(table, self.schema.program_default(table))
+
+    def fixed(self) -> "FixedView":
+        """Return a view that later writes do not change. It must be closed."""
+        return FixedView(self.schema, self._contents)
 
     def copy(self) -> "View":
         """Return a view of the rows and default actions as they are now, which may go to another process."""
@@ -184,7 +191,7 @@ class View:
         table = self.schema.tables.get(space.name) if space.kind is Kind.ROW else None
         if table is None or table.rates_table is None:
             return {}
-        return self._contents.spaces.get(Space(Kind.ROW, table.rates_table), {})
+        return self.items_in(Space(Kind.ROW, table.rates_table))
 
     def _decoded(self, space: Space, keys: list[bytes], values: list[bytes]) -> Iterator[Entity]:
         table = self.schema.tables.get(space.name) if space.kind is Kind.ROW else None
@@ -193,6 +200,38 @@ class View:
             places = sorted(places, key=values.__getitem__)  # A value begins with its order.
         for place in places:
             yield items.unpack(space, keys[place], items.body_in(values[place]), self.schema.tables)
+
+
+class FixedView(View):
+    """Finds and lists the entities that there were when it was made. It keeps only what has changed since."""
+
+    def __init__(self, schema: Schema, contents: Contents) -> None:
+        super().__init__(schema, contents)
+        self._earlier: defaultdict[Space, dict[bytes, bytes | None]] = defaultdict(dict)
+        self._copies: dict[Space, dict[bytes, bytes]] = {}
+        contents.fixed_views.append(self)
+
+    def close(self) -> None:
+        self._contents.fixed_views.remove(self)
+
+    def note_change(self, space: Space, key: bytes, old: bytes | None, new: bytes | None) -> None:
+        if space not in self._copies and self._earlier[space].setdefault(key, old) == new:
+            del self._earlier[space][key]
+
+    def items_in(self, space: Space) -> Mapping[bytes, bytes]:
+        if earlier := self._earlier.pop(space, None):
+            held = self._copies[space] = dict(super().items_in(space))
+            for key, value in earlier.items():
+                if value is None:
+                    del held[key]
+                else:
+                    held[key] = value
+        return self._copies.get(space, super().items_in(space))
+
+    def value_of(self, space: Space, key: bytes) -> bytes | None:
+        if space in self._copies:
+            return self._copies[space].get(key)
+        return self._earlier[space].get(key, super().value_of(space, key))
 
 
 class Transaction:

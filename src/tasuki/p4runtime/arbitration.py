@@ -29,13 +29,15 @@ _Request = p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
 class _Role:
     """`bids` has each controller's election id. One that gave none is never the primary.
 
-    `shown` is the highest id that this leader's own controllers have bid, or have known of.
+    `shown` is the highest id that this leader's own controllers have bid, or have known of. It `is_awaited`
+    while its primary has lost its stream through no act of its own, and so takes itself for the primary.
     """
 
     described: p4r.Role | None = None
     rights: stratum.P4RoleConfig | None = None
     shown: int | None = None
     inherited: int | None = None
+    is_awaited: bool = False
     bids: dict[Hashable, int | None] = field(default_factory=dict)
 
     @property
@@ -54,7 +56,7 @@ class Arbiter:
     def __init__(self, inherited: Mapping[str, int] | None = None) -> None:
         self._roles: dict[str, _Role] = {DEFAULT_ROLE: _Role()}
         for name, highest in (inherited or {}).items():
-            self._roles[name] = _Role(inherited=highest)
+            self._roles[name] = _Role(inherited=highest, is_awaited=True)
         self._role_of: dict[Hashable, _Role] = {}
 
     def highest_ids(self) -> dict[str, int]:
@@ -100,12 +102,14 @@ class Arbiter:
             (other for other, held in role.bids.items() if held == bid and other is not controller), None
         )
 
-    def leave(self, controller: Hashable) -> list[Hashable]:
+    def leave(self, controller: Hashable, *, may_return: bool = False) -> list[Hashable]:
         role = self._role_of.pop(controller, None)
         if role is None:
             return []
         was_primary = role.primary is controller
         del role.bids[controller]
+        if was_primary:
+            role.is_awaited = may_return
         return list(role.bids) if was_primary else []
 
     def standing(self, controller: Hashable, device_id: int) -> p4r.MasterArbitrationUpdate:
@@ -131,6 +135,13 @@ class Arbiter:
         """List the primaries that get packet-ins."""
         roles = [role for role in self._roles.values() if not role.rights or role.rights.receives_packet_ins]
         return [role.primary for role in roles if role.primary is not None]
+
+    def awaits_sender(self, request: _Request) -> bool:
+        """Say whether a request is from a primary whose stream may be on its way back."""
+        role = self._roles.get(_role_name(request.role, request.role_id))
+        if role is None or role.primary is not None:
+            return False
+        return role.is_awaited and role.highest is not None and election_id_of(request) == role.highest
 
     def require_primary(self, request: _Request) -> None:
         """Raise unless the request has a primary's election id, and is one that its role may make."""

@@ -118,6 +118,11 @@ class DigestLists:
         _, messages = self._sent.pop(list_id, (0, []))
         self._held_back.difference_update(messages)
 
+    def forget_sent(self) -> None:
+        """Hold nothing back any longer. What is being gathered stays."""
+        self._sent.clear()
+        self._held_back.clear()
+
     def due_s(self, config: p4.DigestConfig) -> float:
         """Say when the next list is to be sent, unless more messages fill it sooner."""
         if len(self._gathered) >= _list_size(config):

@@ -2,12 +2,14 @@
 
 All that a batch does to entries is one write, so packets meet all of it or none, whatever atomicity it asks
 for. Counters and registers are set after that, which the specification's freedom to reorder a batch allows.
-What needs an edit of the program comes before it.
+What needs an edit of the program comes before it. Batches that set cells take turns, so that two which
+overlap leave what one after the other would.
 
 A batch with an idempotency key takes effect once. Its entries' receipt also says which updates were rejected
 before them, and one that goes on to set counters or registers stores its whole outcome when it has.
 """
 
+import contextlib
 from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import replace
@@ -69,6 +71,15 @@ class _Batch:
         """Whether some are left for after its entries are written."""
         return any(plan.after or plan.register for plan in self.plans.values())
 
+    @property
+    def gives_cells_values(self) -> bool:
+        """Whether it does more to counters and registers than have its new entries count from 0."""
+        for plan in self.plans.values():
+            is_new = plan.update is not None and plan.update.verb is Verb.INSERT
+            if plan.register or (plan.counter and (any(plan.counter.count) or not is_new)):
+                return True
+        return False
+
     def progress(self, *, is_done: bool) -> bytes:
         """Only the first few errors keep their messages, since no answer has those of the others."""
         statuses = {position: error.status.value for position, error in self._errors.items()}
@@ -102,12 +113,15 @@ async def write(switch: Switch, call: Call) -> None:
         p4r.WriteRequest, await calls.receive_request(call), "updates"
     )
     switch.require_device(request.device_id)
-    switch.controllers.arbiter.require_primary(request)
     updates = framing.Parts(p4r.Update, encoded)
     repeatable = switch.repeatable(call, request, encoded)
-    with switch.controllers.changing():
-        async with switch.controllers.turn_of(repeatable):
-            batch = await _write_once(switch, request, updates, repeatable)
+    batch = _Batch(len(updates), is_atomic=False)
+    earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
+    if not (earlier and batch.follow(earlier)):  # What is done is done, whoever is the primary by now.
+        await switch.require_primary(request)
+        with switch.controllers.changing():
+            async with switch.controllers.turn_of(repeatable):
+                batch = await _write_once(switch, request, updates, repeatable)
     batch.report()
     await calls.send(call, p4r.WriteResponse())
 
@@ -133,7 +147,20 @@ async def _write_once(
             batch = await _edit_program(switch, request, updates, batch)
         await _check_before(switch, batch)
         batch.stop_if_atomic()
+    async with switch.controllers.cells_turn if batch.gives_cells_values else contextlib.nullcontext():
+        await _carry_out(switch, batch, repeatable, earlier, needs_an_edit=needs_an_edit)
+    return batch
 
+
+async def _carry_out(
+    switch: Switch,
+    batch: _Batch,
+    repeatable: Repeatable | None,
+    earlier: Written | None,
+    *,
+    needs_an_edit: bool,
+) -> None:
+    """Write a batch's entries, unless an `earlier` try has, and then its counters and registers."""
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
     if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
@@ -157,8 +184,7 @@ async def _write_once(
     await _write_registers(switch, batch, name)
     has_a_whole_receipt = is_only_entries and any(plan.update for plan in batch.plans.values())
     if repeatable and batch.plans and not has_a_whole_receipt:
-        await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
-    return batch
+        await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
 
 
 async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
@@ -331,9 +357,12 @@ async def read(switch: Switch, call: Call) -> None:
         p4r.ReadRequest, await calls.receive_request(call), "entities"
     )
     switch.require_device(request.device_id)
-    entities = framing.Parts(p4r.Entity, encoded)
     version = switch.deployment.version
-    reader = Reader(switch, version, (await switch.config(version)).pipeline)
+    with contextlib.closing(Reader(switch, version, (await switch.config(version)).pipeline)) as reader:
+        await _send_entities(reader, framing.Parts(p4r.Entity, encoded), call)
+
+
+async def _send_entities(reader: Reader, entities: framing.Parts[p4r.Entity], call: Call) -> None:
     outcomes: list[GRPCError | None] = []
     response, size_bytes = p4r.ReadResponse(), 0
     for wanted in entities:

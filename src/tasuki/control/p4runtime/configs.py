@@ -18,7 +18,7 @@ from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pipeline_configs import program_in, with_config, with_settings
 from tasuki.errors import ConflictError
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import intent
+from tasuki.rollout import Situation, State, intent, repeats
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable
@@ -36,12 +36,16 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
     """A commit is answered once the version is live."""
     request, config = await framing.take_apart(_Set, await calls.receive_request(call), "config")
     switch.require_device(request.device_id)
-    switch.controllers.arbiter.require_primary(request)
+    repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
+    earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
+    if earlier and earlier.progress == _DONE:  # What is done is done, whoever is the primary by now.
+        await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
+        return
+    await switch.require_primary(request)
     if request.action not in (*_TAKE_A_CONFIG, _Set.COMMIT):
         raise invalid("The request has no action.")
     if bool(config) != (request.action in _TAKE_A_CONFIG):
         raise invalid("COMMIT takes no config, and every other action needs one.")
-    repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
     async with switch.controllers.turn_of(repeatable):
         earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
         if repeatable:
@@ -76,7 +80,7 @@ async def _set(
                 raise GRPCError(Status.NOT_FOUND, "No config is saved.")
             await note(_BEGUN)
         if commits:
-            await _set_paused(switch, paused=False)
+            await _set_paused(switch, repeatable, paused=False)
     if commits:
         await _until_live(switch, switch.deployment.version)
     if request.action == _Set.VERIFY_AND_COMMIT:
@@ -106,7 +110,7 @@ async def _submit(
     if request.action in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
         await submissions.verify(context, before.name, body)
     if request.action == _Set.VERIFY_AND_SAVE:
-        await _set_paused(switch, paused=True)
+        await _set_paused(switch, repeatable, paused=True)
     if request.action != _Set.VERIFY:
         sent = repeatable.request if repeatable else None
         await submissions.submit_version(
@@ -142,10 +146,20 @@ def _require_unpaused(switch: Switch) -> None:
         raise ConflictError(f"The rollouts of {switch.found.name} are paused.")
 
 
-async def _set_paused(switch: Switch, *, paused: bool) -> None:
-    name, author = switch.deployment.name, switch.context.caller.name
-    if switch.deployment.paused != paused:
-        await switch.leader.change(lambda now: intent.pause(now, name, author, paused=paused))
+async def _set_paused(switch: Switch, repeatable: Repeatable | None, *, paused: bool) -> None:
+    """It is recorded even if it changes nothing, so that a repeat cannot undo what others have done since."""
+    deployment, author = switch.deployment, switch.context.caller.name
+
+    def decide(now: Situation) -> State:
+        present = now.state.deployments.get(deployment.id)
+        if present is None or present.target is None or present.paused == paused:
+            return now.state
+        return intent.pause(now, deployment.name, author, paused=paused)
+
+    keyed = None
+    if repeatable:
+        keyed = repeats.Keyed(author, f"{deployment.id} {repeatable.name} pause", repeatable.request)
+    await switch.leader.change(partial(repeats.once, keyed, decide))
 
 
 async def _until_live(switch: Switch, version: int) -> None:

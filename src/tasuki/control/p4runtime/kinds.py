@@ -19,6 +19,7 @@ from tasuki.control.inspection import arrays as cells
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
+from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
 from tasuki.errors import UnavailableError
 from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
@@ -48,20 +49,35 @@ class Plan:
 
 
 class Reader:
-    """What the parts of one Read share."""
+    """What the parts of one Read share. All see the entries as they were when the first looked."""
 
     def __init__(self, switch: Switch, version: int, pipeline: Pipeline) -> None:
         self.switch, self.pipeline = switch, pipeline
         self.pace = Pace()
         self._version = version
         self._counts: cells.Arrays | None = None
+        self._view: FixedView | None = None
+
+    def close(self) -> None:
+        if self._view:
+            self._view.close()
 
     async def pick(self, pick: Callable[[View], Found]) -> Found:
         """Look at the entries."""
-        reading = await self.switch.leader.entries.read(self.switch.deployment.name, pick)
-        if reading.version != self._version:
-            raise UnavailableError("The program was replaced during the read.")
-        return reading.found
+        entries, deployment, view = self.switch.leader.entries, self.switch.deployment, self._view
+        if view is None:
+            reading = await entries.read(deployment.name, self._fix)
+            if reading.version != self._version:
+                raise UnavailableError("The program was replaced during the read.")
+            view = reading.found
+        self.switch.require_access()
+        listed, found = view.listed, pick(view)
+        await entries.pay_for_listing(deployment, view.listed - listed)
+        return found
+
+    def _fix(self, view: View) -> FixedView:
+        self._view = view.fixed()
+        return self._view
 
     async def count(self, counter: str, cell: int) -> tuple[int, int]:
         if self._counts is None:

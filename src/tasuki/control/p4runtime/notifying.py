@@ -22,7 +22,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.digests import Digest, DigestLists, Values
 from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
-from tasuki.p4runtime.pipeline import Table
+from tasuki.p4runtime.pipeline import Pipeline, Table
 
 MOST_DIGESTS_PER_S = 2000
 MOST_ROWS_READ_PER_S = 20_000
@@ -51,8 +51,21 @@ async def watch(switch: Switch, offer: Offer) -> None:
 
 
 async def _look(switch: Switch, pick: Callable[[View], Found]) -> Found:
-    """Read the entries whatever the tenant's read rate, which must neither delay nor end its stream."""
-    return (await switch.leader.entries.read(switch.found.name, pick, is_charged=False)).found
+    """Read the entries that packets meet. The tenant's read rate must neither delay nor end its stream."""
+    entries = switch.leader.entries
+    while True:
+        serving = switch.serving
+        try:
+            return (await entries.read(switch.found.name, pick, of=serving, is_charged=False)).found
+        except UnavailableError:
+            if switch.serving == serving:
+                raise
+
+
+async def _pipeline(switch: Switch) -> Pipeline:
+    """Return that of the version that serves, since a later one makes no digests and ages no rows."""
+    serving = switch.serving
+    return (await switch.config(serving.version if serving else None)).pipeline
 
 
 def _hosts_of(switch: Switch, table_names: Container[str | None]) -> set[_Host]:
@@ -100,12 +113,13 @@ class _DigestPump:
 
     async def _wanted_digests(self) -> list[Digest]:
         receivers = self._switch.controllers.arbiter.receivers()
-        if receivers != self._receivers:  # A new primary has not seen what the last one left unacknowledged.
-            self._receivers = receivers
-            self._lists.clear()
+        if any(each not in self._receivers for each in receivers):  # It has not seen what is unacknowledged.
+            for lists in self._lists.values():
+                lists.forget_sent()
+        self._receivers = receivers
         if not receivers:
             return []
-        return [digest for digest in (await self._switch.config()).pipeline.digests.values() if digest.table]
+        return [digest for digest in (await _pipeline(self._switch)).digests.values() if digest.table]
 
     async def _send(self, digest: Digest, fetched: list[Values]) -> float:
         """Send the lists that are due, and say when the next one is."""
@@ -161,9 +175,7 @@ async def _watch_idle_rows(switch: Switch, offer: Offer) -> None:
         await asyncio.sleep(_LOOK_AGAIN_S)
         if not switch.controllers.arbiter.receivers():
             continue
-        timed = {
-            table.name: table for table in (await switch.config()).pipeline.tables.values() if table.hits
-        }
+        timed = {table.name: table for table in (await _pipeline(switch)).tables.values() if table.hits}
         for name in watches.keys() - timed.keys():
             del watches[name]
         for name, table in timed.items():

@@ -16,6 +16,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping, Sequence
+from functools import partial
 from typing import cast
 
 from finsy.proto import p4r
@@ -37,6 +38,7 @@ MOST_QUEUED = 256
 """Of the messages that wait for one controller, and of its packet-outs."""
 _RETRY_AFTER_S = 0.05
 _SEND_WITHIN_S = 2.0
+_CATCH_UP_WITHIN_S = 0.25
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
 
@@ -55,7 +57,7 @@ class Controller:
         self.packets_out: asyncio.Queue[tuple[int, bytes | None]] = asyncio.Queue(MOST_QUEUED)
         """Each with its number. One that was rejected has no frame."""
         self._confirmation: p4r.StreamMessageResponse | None = None
-        self.standing_changed = asyncio.Event()
+        self._full_since_s = 0.0
         self._is_owed_standing = False
         self._responses: deque[p4r.StreamMessageResponse] = deque()
         self._has_news = asyncio.Event()
@@ -66,16 +68,21 @@ class Controller:
     def has_room(self) -> bool:
         return len(self._responses) < MOST_QUEUED
 
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether it has only just run out of room, and so may be reading as fast as packets come."""
+        return not self.has_room and time.monotonic() < self._full_since_s + _CATCH_UP_WITHIN_S
+
     def offer(self, responses: Iterable[p4r.StreamMessageResponse]) -> None:
         """Queue some messages, unless the controller is too far behind."""
         if self.has_room:
             self._responses.extend(responses)
+            self._full_since_s = time.monotonic()
             self._wake()
 
     def tell_standing(self) -> None:
         """It is sent ahead of all that waits, and as it is by then."""
         self._is_owed_standing = True
-        self.standing_changed.set()
         self._wake()
 
     def confirm(self, next_packet: int) -> None:
@@ -202,7 +209,9 @@ async def _give_up_on_earlier_primaries(controller: Controller) -> None:
 
 
 def _leave(controller: Controller) -> None:
-    _tell(controller.switch.controllers.arbiter.leave(controller))
+    controllers = controller.switch.controllers
+    may_return = controller.is_replaced.is_set() or controllers.were_cut_off(time.monotonic())
+    _tell(controllers.arbiter.leave(controller, may_return=may_return))
     controller.has_left.set()
 
 
@@ -221,9 +230,7 @@ async def _end_when_replaced(controller: Controller) -> None:
 
 def _cpu_port_of(switch: Switch) -> tuple[Release, str] | None:
     """Return the release that serves and the endpoint of its CPU port, if it has one."""
-    state = switch.leader.state
-    generation = state.current(switch.found.id)
-    release = state.release(generation.release) if generation else None
+    release = switch.serving
     port = release.chain.service.cpu_port if release else None
     return (release, port.endpoint) if release and port else None
 
@@ -289,18 +296,15 @@ async def _send_patiently(controller: Controller, frames: Mapping[int, bytes]) -
         await asyncio.sleep(_RETRY_AFTER_S)
 
 
-async def _fetch_packets_in(controller: Controller) -> None:
-    """Each role's primary gets every packet. Whichever has the turn fetches for them all."""
-    switch, controllers = controller.switch, controller.switch.controllers
+async def _fetch_packets_in(switch: Switch) -> None:
+    """Each role's primary gets every packet. Only one that stays behind is passed over."""
     while True:
-        controller.standing_changed.clear()
-        if controller not in controllers.arbiter.receivers():
-            await controller.standing_changed.wait()
-        elif not controller.has_room or (cpu_port := _cpu_port_of(switch)) is None:
+        receivers, cpu_port = _receivers(switch), _cpu_port_of(switch)
+        is_any_busy = any(each.is_catching_up for each in receivers)
+        if cpu_port is None or is_any_busy or not any(each.has_room for each in receivers):
             await asyncio.sleep(_RETRY_AFTER_S)
         else:
-            async with controllers.packet_in_turn:
-                await _fetch_once(switch, *cpu_port)
+            await _fetch_once(switch, *cpu_port)
 
 
 async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
@@ -314,24 +318,34 @@ async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
     # An edit may have gone live while this waited.
     serving = _cpu_port_of(switch)
     header = (await switch.config((serving[0] if serving else release).version)).pipeline.packet_in
-    responses = [p4r.StreamMessageResponse(packet=header.to_packet_in(frame)) for frame in frames]
-    for receiver in switch.controllers.arbiter.receivers():
-        cast(Controller, receiver).offer(responses)
+    _offer(switch, [p4r.StreamMessageResponse(packet=header.to_packet_in(frame)) for frame in frames])
 
 
-# Digests and idle time-outs
+# What every role's primary gets
 
 
-async def _notify(controller: Controller) -> None:
-    """Each role's primary gets them all. Whichever stream has the turn watches the switches for every one."""
-    controllers = controller.switch.controllers
+def _receivers(switch: Switch) -> list[Controller]:
+    return cast(list[Controller], switch.controllers.arbiter.receivers())
 
-    def offer(responses: Sequence[p4r.StreamMessageResponse]) -> None:
-        for receiver in controllers.arbiter.receivers():
-            cast(Controller, receiver).offer(responses)
 
-    async with controllers.notifying_turn:
-        await notifying.watch(controller.switch, offer)
+def _offer(switch: Switch, responses: Sequence[p4r.StreamMessageResponse]) -> None:
+    for receiver in _receivers(switch):
+        receiver.offer(responses)
+
+
+async def _share_news(controller: Controller) -> None:
+    """What has been fetched is gone from its switch. So no one stream's end may cut the fetching short."""
+    switch = controller.switch
+
+    async def bring_news() -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(_fetch_packets_in(switch))
+                tasks.create_task(notifying.watch(switch, partial(_offer, switch)))
+        except ExceptionGroup as errors:
+            raise calls.first_of(errors) from None
+
+    await switch.controllers.share(bring_news)
 
 
 async def _take_digest_ack(controller: Controller, request: p4r.StreamMessageRequest) -> None:
@@ -347,5 +361,5 @@ _REQUESTS: Mapping[str | None, Callable[[Controller, p4r.StreamMessageRequest], 
     "packet": _take_packet_out,
     "digest_ack": _take_digest_ack,
 }
-_FEEDS = (_end_when_replaced, _give_up_on_earlier_primaries, _send_packets_out, _fetch_packets_in, _notify)
+_FEEDS = (_end_when_replaced, _give_up_on_earlier_primaries, _send_packets_out, _share_news)
 """These run for as long as a stream does."""

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import contextvars
 import copy
 import time
 import weakref
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Coroutine, Hashable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -23,7 +24,7 @@ from tasuki.errors import DeposedError, NotFoundError
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.digests import DigestLists
 from tasuki.p4runtime.idle import IdleWatch
-from tasuki.rollout import Deployment, version_key
+from tasuki.rollout import Deployment, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
 from tasuki.writes import Repeatable
@@ -31,6 +32,7 @@ from tasuki.writes import Repeatable
 CACHED_PIPELINES_BYTES = 192 << 20
 RETURN_WITHIN_S = 35.0
 """For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
+_POLL_S = 0.01
 _STALL_S = 2.0
 """A leader that has stood still for so long may have been given up by the relays."""
 
@@ -64,8 +66,7 @@ class Controllers:
 
     arbiter: Arbiter = field(default_factory=Arbiter)
     streams: dict[str, Hashable] = field(default_factory=dict)
-    packet_in_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    notifying_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     digest_lists: dict[int, DigestLists] = field(default_factory=dict)
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
@@ -76,6 +77,24 @@ class Controllers:
     )
     _awake_s: float | None = None
     _stalled_s: float | None = None
+    _shared: asyncio.Task[None] | None = None
+    _sharers: int = 0
+
+    async def share(self, work: Callable[[], Coroutine[None, None, None]]) -> None:
+        """Run `work` once for all the streams that wait here, and until the last of them has ended.
+
+        It is the leader's own, and so outlasts the token of the stream that began it.
+        """
+        if self._shared is None or self._shared.done():
+            self._shared = asyncio.create_task(work(), context=contextvars.Context())
+        self._sharers += 1
+        try:
+            await asyncio.shield(self._shared)
+        finally:
+            self._sharers -= 1
+            if not self._sharers:
+                self._shared.cancel()
+                self._shared = None
 
     def turn_of(self, repeatable: Repeatable | None) -> asyncio.Lock:
         """Return what makes a repeat wait while the call that it repeats is under way."""
@@ -131,6 +150,12 @@ class Switch:
             raise NotFoundError(f"{self.found.name} is deleted.")
         return deployment
 
+    @property
+    def serving(self) -> Release | None:
+        """The release that a packet would meet now."""
+        current = self.leader.state.current(self.found.id)
+        return self.leader.state.release(current.release) if current else None
+
     def document(self, version: int) -> str:
         """Return the digest of a version's document."""
         return self.leader.state.versions[version_key(self.found.id, version)].document
@@ -161,6 +186,16 @@ class Switch:
     def require_device(self, device_id: int) -> None:
         if device_id != self.device_id:
             raise GRPCError(Status.NOT_FOUND, f"This is device {self.device_id}, not {device_id}.")
+
+    async def require_primary(
+        self, request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
+    ) -> None:
+        """A primary's call may come back ahead of its stream, by another connection, and waits for that."""
+        arbiter, deadline_s = self.controllers.arbiter, time.monotonic() + RETURN_WITHIN_S
+        while arbiter.awaits_sender(request) and time.monotonic() < deadline_s:
+            await asyncio.sleep(_POLL_S)
+            self.require_access()
+        arbiter.require_primary(request)
 
     def require_access(self) -> None:
         """Raise if a call that has lasted may not go on: its leader, its token or its deployment has gone."""

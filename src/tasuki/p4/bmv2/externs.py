@@ -113,10 +113,15 @@ class Externs:
             rated_meters=frozenset(self.meters.keys() & self.rated_meters(settings)),
             digests=settings.digests.intersection(self.digests),
             value_sets=value_sets,
-            crcs={
-                name: crc for name, crc in settings.crcs.items() if self.algorithms.get(name) in CUSTOM_CRCS
-            },
+            crcs={name: crc for name, crc in settings.crcs.items() if self._takes(crc)},
         )
+
+    def _takes(self, entry: CrcEntry) -> bool:
+        try:
+            self.crc_for(entry)
+        except InputError:
+            return False
+        return True
 
     def crc_for(self, entry: CrcEntry) -> Crc:
         algorithm = find(self.algorithms, entry.calculation, "calculation or action selector")

@@ -49,9 +49,17 @@ const pathOf = (parts) => `v1/${parts.map(encodeURIComponent).join("/")}`;
 async function answerOf(response) {
   if (response.type === "opaqueredirect")
     throw new ApiError(Status.OTHER_LEADER, "Another orchestrator leads.");
-  if (response.ok) return response.json();
+  if (response.ok) return parse(await response.text());
   const problem = await response.json().catch(() => ({}));
   throw new ApiError(response.status, problem.detail ?? `The orchestrator answered ${response.status}.`);
+}
+
+/** A key or an argument may be wider than a Number, and is then a BigInt. */
+function parse(text) {
+  if (!/[^\d.]\d{16}/.test(text)) return JSON.parse(text);
+  return JSON.parse(text, (_, value, { source = "" } = {}) =>
+    /^-?\d+$/.test(source) && !Number.isSafeInteger(value) ? BigInt(source) : value,
+  );
 }
 
 /** Null for what does not exist, as when a link names a deployment that has since been deleted. */

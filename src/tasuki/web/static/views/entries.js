@@ -131,6 +131,7 @@ function match(given, { name, kind, bits }) {
 /** BMv2 keeps no types, so only a value's width and name can tell that it is an address. */
 function value(given, name, bits) {
   if (typeof given === "string") return given;
+  if (typeof given === "bigint") return given < 0n ? `${given}` : `0x${given.toString(16)}`;
   const bytes = (count) =>
     Array.from({ length: count }, (_, at) => Math.floor(given / 256 ** (count - 1 - at)) % 256);
   if (bits === 48)

@@ -1,0 +1,168 @@
+"""Calls and streams that overlap, and those that meet a pause or a change of primary."""
+
+import asyncio
+import itertools
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
+
+import pytest
+from finsy.proto import p4r
+
+from tasuki.control.p4runtime.switch import Controllers
+from tests.p4runtime.test_externs import SECOND_NS, findings, members_of, turning_on
+from tests.p4runtime.test_leader_changes import deployed
+from tests.p4runtime.test_packets import TO_CONTROLLER
+from tests.p4runtime.test_truthfulness import HOST, cell, with_key
+from tests.support import externs
+from tests.support.cluster import RACKS, running_rig
+from tests.support.p4runtime import DELETE, IDS, INSERT, MODIFY, Set, action, document, entity, exact, frame
+from tests.support.waiting import PATIENCE_S, eventually
+
+
+def bid_for_role(switch, role: str):
+    controller = switch.controller()
+    controller.send(arbitration={"device_id": 1, "role": {"name": role}, "election_id": {"low": 1}})
+    assert controller.receive().arbitration.status.code == 0
+    return controller
+
+
+def test_one_read_sees_the_entries_of_one_moment(switch):
+    """The read is longer than its connection's window, so the leader is held up in the middle of it."""
+    controller, reader, times = switch.primary(), switch.controller(), 20_000
+    kept, gone, new = (exact("hosts", key, action("forward", 2), metadata=bytes(1000)) for key in (1, 2, 3))
+    controller.write((INSERT, kept), (INSERT, gone))
+    wanted = [*[exact("hosts", 1)] * times, p4r.TableEntry(table_id=IDS["hosts"])]
+    request = p4r.ReadRequest(device_id=1, entities=map(entity, wanted))
+    responses = reader.stub.Read(request, **reader.options)
+    first = next(responses)
+    changed = exact("hosts", 1, action("forward", 1))
+    assert controller.write((MODIFY, changed), (DELETE, gone), (INSERT, new)) == ["OK"] * 3
+    found = [each.table_entry for response in (first, *responses) for each in response.entities]
+    assert all(each == kept for each in found[:-1]) and found[times:] == [kept, gone]
+
+
+def test_two_batches_that_set_a_row_and_a_cell_leave_those_of_one(switch):
+    """Only one of them sets a counter too, which takes it longer to reach its register."""
+    controller = switch.primary()
+    controller.write((INSERT, HOST))
+
+    def write(value: int, *more) -> list[str]:
+        row = exact("hosts", 1, action("forward", value))
+        return controller.write((MODIFY, row), (MODIFY, cell(value)), *more)
+
+    with ThreadPoolExecutor(2) as pool:
+        for turn in range(1, 60):
+            count = p4r.DirectCounterEntry(table_entry=exact("hosts", 1), data={"packet_count": turn})
+            slow = pool.submit(write, 1, (MODIFY, count))
+            time.sleep(turn % 15 / 1000)
+            assert {*write(2), *slow.result()} == {"OK"}
+            row, register = controller.read(exact("hosts", 1), cell(0))
+            assert row.action.action.params[0].value == register.data.bitstring
+
+
+def test_a_primarys_write_that_reaches_a_new_leader_ahead_of_its_stream_waits_for_that(tmp_path):
+    with running_rig(tmp_path) as rig, ExitStack() as stack, ThreadPoolExecutor() as pool:
+        switch = deployed(rig, stack)
+        switch.primary()
+        rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
+        writer, stream = switch.controller(), switch.controller()
+        writer.election_id = p4r.Uint128(low=10)
+        writing = pool.submit(writer.write, (INSERT, HOST))
+        wait([writing], timeout=1)
+        stream.bid(10)
+        assert writing.result() == ["OK"]
+
+
+def test_a_write_that_is_done_is_said_to_be_so_though_another_is_the_primary_by_now(switch):
+    controller = switch.primary()
+    assert with_key(controller, "k").write((INSERT, HOST)) == ["OK"]
+    switch.controller().bid(11)
+    assert with_key(controller, "k").write((INSERT, HOST)) == ["OK"]
+    assert with_key(controller, "other").write((DELETE, HOST)) == ["PERMISSION_DENIED"]
+
+
+def test_a_repeated_commit_does_not_end_a_later_pause(switch):
+    rig, controller = switch.rig, switch.primary()
+    rack = RACKS[0]
+    impatient = with_key(controller, "k")
+    with ThreadPoolExecutor() as pool:
+        rig.cluster.signal(signal.SIGSTOP, rack)  # So the version cannot go live, and the call waits.
+        try:
+            first = pool.submit(impatient.set_pipeline, Set.RECONCILE_AND_COMMIT)
+            eventually(lambda: rig.client.deployment(switch.name).version == 2)
+            wait([first], timeout=1)
+            rig.client.pause(switch.name)
+            controller.close()
+            wait([first])
+            again = with_key(switch.primary(), "k")
+            repeat = pool.submit(again.set_pipeline, Set.RECONCILE_AND_COMMIT)
+            wait([repeat], timeout=1)
+            assert rig.client.deployment(switch.name).state == "paused"
+        finally:
+            rig.cluster.signal(signal.SIGCONT, rack)
+            rig.client.resume(switch.name)
+
+
+def test_digests_that_are_being_gathered_outlast_anothers_bid(new_switch):
+    config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 2}
+    both = [{"digest": "stranger_t", "config": config}, {"digest": "alarm_t"}]
+    switch = new_switch(entries={"digest_entries": both}, **externs.KEYS)
+    controller = switch.primary()
+
+    def until_fetched(mark: int) -> None:
+        findings(switch, externs.frame(mark, kind=externs.ALARM_KIND))
+        assert controller.receive().digest.digest_id == externs.IDS["alarm_t"]
+
+    findings(switch, externs.frame(5))
+    until_fetched(1)
+    bid_for_role(switch, "other")
+    until_fetched(2)
+    findings(switch, externs.frame(6), externs.frame(7))
+    assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]
+
+
+def test_the_version_that_serves_sends_digests_while_another_is_held(new_switch):
+    switch = new_switch(**externs.KEYS)
+    controller = switch.primary()
+    controller.write((INSERT, turning_on("stranger_t")))
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.apply(switch.name, document(switch.vni, **externs.KEYS))
+    findings(switch, externs.frame(5))
+    with ThreadPoolExecutor() as pool:
+        heard = pool.submit(controller.receive)
+        wait([heard], timeout=PATIENCE_S)
+        controller.close()
+    assert members_of(heard.result().digest) == [[b"\5", b"\1"]]
+
+
+def test_a_primary_gets_every_packet_in_while_other_roles_come_and_go(switch):
+    controller, marks = switch.primary(), itertools.count()
+    controller.write((INSERT, TO_CONTROLLER))
+    for _ in range(25):
+        other = bid_for_role(switch, "other")
+        sent = [frame(9, mark=next(marks)) for _ in range(12)]
+        for number, each in enumerate(sent):
+            switch.send(each)
+            if number == 5:
+                other.close()
+        assert [controller.receive().packet.payload for _ in sent] == sent
+
+
+async def test_what_streams_share_goes_on_until_the_last_has_ended():
+    controllers, runs, has_begun = Controllers(), [], asyncio.Event()
+
+    async def work() -> None:
+        runs.append(asyncio.current_task())
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    first, second = (asyncio.create_task(controllers.share(work)) for _ in range(2))
+    await has_begun.wait()
+    first.cancel()
+    await asyncio.wait([first])
+    assert len(runs) == 1 and not runs[0].cancelling()
+    second.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await runs[0]
