@@ -10,9 +10,15 @@ from urllib.parse import urlsplit
 import pytest
 
 from tasuki import api
-from tasuki.client import Client
+from tasuki.client import Client, transport
 from tasuki.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from tests.support.cluster import FABRIC, body, running_rig
+
+
+@pytest.fixture(autouse=True)
+def _repeats_only_once_an_answer_is_lost(monkeypatch):
+    """The addresses that lose answers would take a client's asking who leads for its request."""
+    monkeypatch.setattr(transport, "LOOK_AROUND_EVERY_S", 3600)
 
 
 @contextmanager

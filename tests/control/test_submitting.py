@@ -25,7 +25,8 @@ from tasuki.place import Network, first_limits
 from tasuki.rollout import CompileJob, State
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
-from tasuki.writes import Write
+from tasuki.writes import Write, compact
+from tasuki.writes.deployment import KEPT_RECEIPTS
 from tests.control.test_leader import ASLEEP
 from tests.support import externs
 from tests.support.cluster import FABRIC
@@ -287,3 +288,72 @@ async def test_the_repeat_of_an_edit_that_is_still_being_decided_gets_its_answer
     assert (await first).status_code == 409
     app.leader.workers.holds = True
     assert (await asyncio.wait_for(repeat, 30)).json() == (await first).json()
+
+
+async def test_an_undo_to_a_first_version_that_asked_to_keep_entries_goes_back_to_its_own(app):
+    await app.put(PLAIN.keys(route(1, 11), keep_entries=True))
+    await app.put(PLAIN.keys(route(1, 66)))
+    await app.http.post(f"{PATH}/versions/1/restore")
+    assert await app.rows() == [route(1, 11)]
+
+
+async def test_entries_that_an_undo_brings_back_count_as_written_if_they_were(app):
+    await app.put(PLAIN.keys(route(1, 11)))
+    await app.write(insert=[route(2, 22)])
+    await app.http.post(f"{PATH}/versions/1/restore")
+    await app.put(PLAIN.keys(route(1, 66)))
+    await app.http.post(f"{PATH}/versions/2/restore")
+    assert await app.rows() == [route(1, 11), route(2, 22)]
+    assert (await app.http.get(f"{PATH}/versions")).json()[-1]["writes"] == 1
+    assert (await app.put(PLAIN.keys(route(1, 11)))).json()["discarded_writes"] == 1
+    assert (await app.http.get(f"{PATH}/versions")).json()[-1]["writes"] == 0
+
+
+@pytest.mark.parametrize("is_gone", [False, True])
+async def test_a_repeated_write_does_not_go_into_the_next_deployment_of_that_name(app, is_gone):
+    def without_the_deleted(now) -> State:
+        state = now.state.draft()
+        del state.deployments[deleted]
+        return state
+
+    await app.put(PLAIN.keys())
+    first = await app.write(insert=[route(1, 11)], key="k")
+    deleted = app.leader.state.named("app").id
+    await app.http.delete(PATH)
+    if is_gone:
+        await app.leader.change(without_the_deleted)
+    await app.put(PLAIN.keys())
+    assert (await app.write(insert=[route(1, 11)], key="k")).json() == first.json()
+    assert await app.rows() == []
+
+
+async def test_a_repeat_that_is_older_than_the_receipts_is_not_made_again(app):
+    async def repeat(key: str, value: int) -> int:
+        headers = {"Idempotency-Key": key, "Idempotency-Age": "31"}
+        document = {"modify": [route(1, value)]}
+        return (await app.http.post(f"{PATH}/entries", json=document, headers=headers)).status_code
+
+    await app.put(PLAIN.keys(route(1, 0)))
+    assert await repeat("before there was this deployment", 1) == 503
+    state = app.leader.state
+    ((key, version),) = state.versions.items()
+    state.versions[key] = replace(version, acknowledged_s=0.0)
+    assert await repeat("first", 11) == 200
+    for value in range(KEPT_RECEIPTS):
+        await app.write(modify=[route(1, value)], key=str(value))
+    writes = app.leader.entries._writer.deployment(version.deployment)
+    writes.replace_records(1, writes.revision, compact(writes.logs[1].records))
+    assert (await repeat("first", 11), await repeat("7", 7)) == (503, 200)
+    assert await app.rows() == [route(1, KEPT_RECEIPTS - 1)]
+
+
+async def test_the_rates_of_rows_that_a_kept_version_does_not_take_use_no_room(app):
+    def rated(address: int) -> dict:
+        return externs.host(address, meter_config=externs.bursts(1, 2))
+
+    await app.put(externs.KEYS)
+    tables = (await app.http.get(f"{PATH}/tables")).json()
+    size = next(table["max_size"] for table in tables if table["name"] == "ingress.hosts")
+    entries = {"table_entries": [rated(address) for address in range(size)]}
+    await app.put(externs.KEYS | {"entries": entries, "keep_entries": True})
+    assert (await app.write(insert=[rated(size)])).status_code == 200

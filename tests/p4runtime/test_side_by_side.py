@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import pytest
-from finsy.proto import p4r
+from finsy.proto import gnmi, p4r
 
 from tasuki.control.p4runtime.switch import Controllers
 from tests.p4runtime.test_externs import SECOND_NS, findings, members_of, turning_on
@@ -86,19 +86,21 @@ def test_a_write_that_is_done_is_said_to_be_so_though_another_is_the_primary_by_
 def test_a_repeated_commit_does_not_end_a_later_pause(switch):
     rig, controller = switch.rig, switch.primary()
     rack = RACKS[0]
+    controller.write((INSERT, HOST))
     impatient = with_key(controller, "k")
     with ThreadPoolExecutor() as pool:
         rig.cluster.signal(signal.SIGSTOP, rack)  # So the version cannot go live, and the call waits.
         try:
-            first = pool.submit(impatient.set_pipeline, Set.RECONCILE_AND_COMMIT)
+            first = pool.submit(impatient.set_pipeline, Set.VERIFY_AND_COMMIT)
             eventually(lambda: rig.client.deployment(switch.name).version == 2)
             wait([first], timeout=1)
             rig.client.pause(switch.name)
             controller.close()
             wait([first])
             again = with_key(switch.primary(), "k")
-            repeat = pool.submit(again.set_pipeline, Set.RECONCILE_AND_COMMIT)
-            wait([repeat], timeout=1)
+            repeat = pool.submit(again.set_pipeline, Set.VERIFY_AND_COMMIT)
+            wait([repeat], timeout=3)
+            assert not repeat.done()
             assert rig.client.deployment(switch.name).state == "paused"
         finally:
             rig.cluster.signal(signal.SIGCONT, rack)
@@ -166,3 +168,13 @@ async def test_what_streams_share_goes_on_until_the_last_has_ended():
     second.cancel()
     with pytest.raises(asyncio.CancelledError):
         await runs[0]
+
+
+def test_the_ports_that_are_up_are_those_of_the_version_that_serves(switch):
+    switch.rig.client.pause(switch.name)
+    ports = [{"port": 9, "endpoint": RACKS[0], "vni": switch.rig.vni()}]
+    switch.rig.client.apply(switch.name, document(switch.vni, ports=ports))
+    controller = switch.controller()
+    get = controller._channel.unary_unary("/gnmi.gNMI/Get", response_deserializer=gnmi.GetResponse.FromString)
+    (found,) = get(gnmi.GetRequest(path=[{}]).SerializeToString(), **controller.options).notification
+    assert {each.path.elem[1].key["name"] for each in found.update} == {"port1", "port2"}

@@ -2,14 +2,18 @@
 
 A request whose outcome is unknown is sent again as it was. Each that may change something has an idempotency
 key, so it takes effect once. Only a packet cannot be taken back or recognized, and is never sent again.
+
+An orchestrator that stands still keeps its connections open. So while an answer is awaited, it is asked
+whether it leads. If it does not say so, the others are asked.
 """
 
-import itertools
 import socket
 import ssl
+import threading
 import time
 import uuid
 from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -22,6 +26,7 @@ from tasuki.wire.plain_http import checking_listeners
 
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
+LOOK_AROUND_EVERY_S = 1.0
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
 """Probes begin after two idle seconds, and four that go unanswered end the connection."""
 
@@ -43,6 +48,14 @@ class Request:
     query: Mapping[str, str | int | None] | None = None
     idempotency_key: str | None = None
     may_repeat: bool = True
+
+
+class _SupersededError(Exception):
+    """Another orchestrator leads than the one whose answer is awaited."""
+
+    def __init__(self, leader: httpx.URL) -> None:
+        super().__init__()
+        self.leader = leader
 
 
 class Transport:
@@ -79,10 +92,15 @@ class Transport:
         """The body of a success. Any other definite answer is raised, as the error that the server had."""
         if request.method != "GET" and not request.idempotency_key:
             request = replace(request, idempotency_key=uuid.uuid4().hex)
-        others, deadline_s, maybe_done = itertools.cycle(self._origins), None, False
+        first_sent_s, deadline_s, maybe_done = time.time(), None, False
         while True:
             try:
-                response = self._attempt(request)
+                response = self._attempt(request, time.time() - first_sent_s if maybe_done else 0)
+            except _SupersededError as error:
+                trouble, maybe_done = f"{self._leader} did not answer, and does not lead.", True
+                self._leader = error.leader
+                if request.may_repeat:
+                    continue
             except httpx.TransportError as error:
                 maybe_done |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
                 trouble = f"{self._leader} did not answer: {error or 'timed out'}."
@@ -104,23 +122,58 @@ class Transport:
                 )
                 raise errors.UnavailableError(trouble + doubt)
             time.sleep(RETRY_AFTER_S)
-            self._leader = next(others)
+            self._leader = self._origins[(self._origins.index(self._leader) + 1) % len(self._origins)]
 
-    def _attempt(self, request: Request) -> httpx.Response:
+    def _attempt(self, request: Request, age_s: float) -> httpx.Response:
+        headers = {"Idempotency-Key": request.idempotency_key} if request.idempotency_key else {}
+        if headers and age_s >= 1:
+            headers["Idempotency-Age"] = str(round(age_s))
         query = {key: value for key, value in (request.query or {}).items() if value is not None}
         for _ in range(len(self._origins) + 1):
-            response = self._http.request(
+            sent = self._http.build_request(
                 request.method,
                 f"{self._leader}{request.path}",
                 content=request.body,
                 params=query,
-                headers={"Idempotency-Key": request.idempotency_key} if request.idempotency_key else {},
+                headers=headers,
                 timeout=httpx.Timeout(request.timeout_s, connect=CONNECT_TIMEOUT_S),
             )
+            response = self._answer_to(sent)
             if response.status_code != httpx.codes.TEMPORARY_REDIRECT:
                 break
             self._follow(_origin(response.headers.get("Location", "")))
         return response
+
+    def _answer_to(self, request: httpx.Request) -> httpx.Response:
+        awaited = _origin(str(request.url))
+        others = [origin for origin in self._origins if origin != awaited]
+        if not others:
+            return self._http.send(request)
+        answer = self._begin(request)
+        while not wait([answer], LOOK_AROUND_EVERY_S).done:
+            for origin in () if self._leads(awaited) else others:
+                if not answer.done() and self._leads(origin) and not answer.done():
+                    raise _SupersededError(origin)
+        return answer.result()
+
+    def _begin(self, request: httpx.Request) -> Future[httpx.Response]:
+        """Send it in a thread that nobody need wait for."""
+        answer: Future[httpx.Response] = Future()
+
+        def send() -> None:
+            try:
+                answer.set_result(self._http.send(request))
+            except Exception as error:
+                answer.set_exception(error)
+
+        threading.Thread(target=send, daemon=True).start()
+        return answer
+
+    def _leads(self, origin: httpx.URL) -> bool:
+        try:
+            return self._http.get(f"{origin}/v1/caller", timeout=CONNECT_TIMEOUT_S).is_success
+        except httpx.TransportError:
+            return False
 
     def _follow(self, origin: httpx.URL) -> None:
         if origin not in self._origins:

@@ -35,7 +35,7 @@ from tasuki.rollout import Build, Deployment, Release, Situation, intent, versio
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, compact, writer
-from tasuki.writes.log import decode_records
+from tasuki.writes.log import Snapshot
 from tasuki.writes.rates import ByteRates
 
 LARGEST_INLINE_BYTES = 16 << 10
@@ -119,7 +119,13 @@ class Entries:
         return await self._write(name, check, how, tenant)
 
     async def write_document(
-        self, name: str, document: bytes, *, tenant: str | None, idempotency_key: str | None
+        self,
+        name: str,
+        document: bytes,
+        *,
+        tenant: str | None,
+        idempotency_key: str | None,
+        age_s: float = 0.0,
     ) -> Written:
         """Make an all-or-nothing write that is given in JSON. Raises `InputError` for an unsound row."""
 
@@ -130,16 +136,29 @@ class Entries:
             return CheckedUpdate.decode_all(packed)
 
         repeatable = Repeatable.of(idempotency_key, document)
-        if earlier := await self.earlier_answer(name, repeatable):
+        if earlier := await self.earlier_answer(name, repeatable, age_s=age_s):
             return earlier
         return await self._write(name, check, Write((), repeatable=repeatable), tenant)
 
-    async def earlier_answer(self, name: str, repeatable: Repeatable | None) -> Written | None:
-        """Return what the same request wrote before, once that is live, whatever the program is by now."""
+    async def earlier_answer(
+        self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0
+    ) -> Written | None:
+        """Return what the same request wrote before, once that is live, whatever the program is by now.
+
+        Raise if it was first sent so long ago, by its `age_s`, that its receipt may be gone.
+        """
         writes = self._writer.deployment(intent.find(self._state, name).id)
-        earlier = writes.earlier_answer(repeatable) if repeatable else None
-        if earlier:
+        if repeatable is None:
+            return None
+        if earlier := writes.earlier_answer(repeatable):
             await self._wait(writes, live=earlier.revision)
+            return earlier
+        earlier = self._writer.answer_of_a_predecessor(writes.id, repeatable)
+        if earlier is None and self._writer.may_have_forgotten(writes.id, age_s):
+            raise UnavailableError(
+                f"This write was first sent {age_s:.0f} s ago, and whether it was made is no longer known. "
+                "It is not made again. Read the entries to find out."
+            )
         return earlier
 
     async def note_progress(self, deployment: Deployment, repeatable: Repeatable, progress: bytes) -> None:
@@ -233,16 +252,16 @@ class Entries:
     async def view_of(catalog: bytes, snapshot: bytes) -> View:
         """Return the entries that a version started from."""
         decoded = Catalog.decode(catalog)
-        contents = await _in_steps(DeploymentWrites.replay(decoded, decode_records(snapshot)))
+        contents = await _in_steps(DeploymentWrites.replay(decoded, Snapshot.decode(snapshot).records))
         return View(decoded.schema, contents)
 
     async def restore(self, deployment: Deployment, catalog: bytes, snapshot: bytes) -> Start:
         """Give the coming version the entries that an earlier one started from. Writes must be held."""
-        schema, records = Catalog.schema_in(catalog), decode_records(snapshot)
-        has_sessions = any(space in record.changes for record in records for space in schema.session_spaces)
+        schema, then = Catalog.schema_in(catalog), Snapshot.decode(snapshot)
+        has_sessions = any(space in each.changes for each in then.records for space in schema.session_spaces)
         clones = frozenset(space.name for space in schema.session_spaces if has_sessions)
         async with self._opened(deployment) as writes:
-            lineage = writes.restore_for(deployment.version + 1, schema, records)
+            lineage = writes.restore_for(deployment.version + 1, schema, then)
         await self._wait(writes, live=0)
         return Start(Kept(lineage, catalog, clones), snapshot)
 

@@ -112,8 +112,8 @@ class _Edit:
             raise NotFoundError(f"{known.name} no longer keeps version {number}.")
         started_from = [await self.leader.blobs.get(each) for each in restored.started_from]
         await entries.hold_writes(known)
-        # What a version that an older Tasuki acknowledged had kept is not known.
-        has_nothing_to_go_back_to = self.document.request.keep_entries and not restored.started_from
+        # What a version that an older Tasuki acknowledged had kept is not known. A first one kept nothing.
+        has_nothing_to_go_back_to = number > 1 and self.document.request.keep_entries and not started_from
         if entries.writes_before(known.id, known.version + 1) or has_nothing_to_go_back_to:
             view = await entries.view_of(*started_from) if started_from else None
             outcome = await self._with_the_present_entries(view)

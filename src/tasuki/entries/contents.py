@@ -281,10 +281,13 @@ class Transaction:
 
     def apply(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
         """Carry out an update. `order` is for a new item. A rejection may leave steps to roll back."""
-        rejection = self._apply_to_item(update, schema, order)
+        return self._apply_to_item(update, schema, order) or self.apply_rates(update, schema, order)
+
+    def apply_rates(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
+        """Carry out what an update does to its row's direct meter."""
         table = schema.tables[update.space.name] if update.space.kind is Kind.ROW else None
-        if rejection or table is None or table.rates_table is None:
-            return rejection
+        if table is None or table.rates_table is None:
+            return None
         row_id = p4.row_id(*items.unpack_row_key(update.key, table))
         return self._set_rates(schema.tables[table.rates_table], row_id, update.meter_config, order)
 

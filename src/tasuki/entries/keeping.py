@@ -99,6 +99,8 @@ def carry_over(old: Catalog, contents: Contents, schema: Schema) -> Generator[No
         rows, default = Space(Kind.ROW, name), Space(Kind.DEFAULT, name)
         if name not in origin.tables or _has_rates_of_other_rows(name, origin, schema):
             carried.cut_off.update((rows, default))
+            if _has_rates_of_kept_rows(name, origin, schema):  # The file's are for rows that are not taken.
+                carried.tables[name] = schema.tables[name]
         elif _is_a_resized_meter(rows, origin, schema):  # The file fills it, and the old cells go on top.
             carried.cut_off.update((rows, default))
             carried.rewritten[rows] = _cells_below(schema.capacity(rows), contents.spaces[rows])
@@ -219,6 +221,18 @@ def _has_rates_of_other_rows(name: str, origin: Schema, schema: Schema) -> bool:
         return False
     owners = [table.name for table in schema.tables.values() if table.rates_table == name]
     return any(not schema.has_the_rows_of(origin, owner) for owner in owners)
+
+
+def _has_rates_of_kept_rows(name: str, origin: Schema, schema: Schema) -> bool:
+    """Say whether a table has a direct meter's rates, for rows that are carried over and not the file's."""
+    if not name.startswith(p4.RATES_PREFIX):
+        return False
+    owners = [table.name for table in schema.tables.values() if table.rates_table == name]
+    return any(
+        owner in origin.tables
+        and not (origin.tables[owner].has_const_entries or schema.tables[owner].has_const_entries)
+        for owner in owners
+    )
 
 
 def _cells_below(cell_count: int, rates: Items) -> Items:

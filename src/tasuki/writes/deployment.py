@@ -1,6 +1,7 @@
 """One deployment's writes: deciding them, and keeping count of which are saved, live and compacted."""
 
 import itertools
+import math
 from collections import defaultdict, deque
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -28,7 +29,7 @@ from tasuki.forwarding.packets import REVISIONS
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
-from tasuki.writes.log import Head, Receipt, Stored
+from tasuki.writes.log import Head, Receipt, Snapshot, Stored
 from tasuki.writes.versions import JointTransaction, TwoBanks, Version
 
 KEPT_RECEIPTS = 256
@@ -124,9 +125,12 @@ class DeploymentWrites:
         """Those that a write applies to, the latest last. None are left once the deployment is deleted."""
         self.catalogs: dict[str, Catalog] = {}
         self.writes: defaultdict[int, int] = defaultdict(int, stored.head.writes)
+        self._latest_origin = 0
         self._receipts = stored.receipts
         self._progress_noted_s = {key: 0.0 for key, each in stored.receipts.items() if not each.revision}
         """When `note_progress` last kept each receipt, oldest first, or 0 if in an earlier term."""
+        self.forgotten_s = stored.head.forgotten_s
+        """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
         self.election_ids = stored.head.election_ids
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
@@ -162,8 +166,12 @@ class DeploymentWrites:
         coming = {self._coming[0]} if self._coming else set()
         for lineage in (self.logs.keys() | self._opened.keys()) - lineages - coming:
             self._drop(lineage)
+        if not coming:  # An earlier leader may have begun an undo that was never acknowledged.
+            self.writes.pop(deployment.version + 1, None)
         for origin in set(map(log.origin_of, lineages)) - self.writes.keys():
             self.writes[origin] = 0
+        if (origin := log.origin_of(releases[-1].build.lineage) if releases else 0) != self._latest_origin:
+            self._latest_origin = origin
             self._written_at.clear()
             for forgotten in sorted(self.writes)[:-_COUNTED_LINEAGES]:
                 del self.writes[forgotten]
@@ -178,12 +186,15 @@ class DeploymentWrites:
         self._opened.pop(lineage, None)
         self._decided.pop(lineage, None)
 
+    def receipt_keys(self) -> set[str]:
+        return {log.receipt_key(self.id, key) for key in self._receipts}
+
     def all_keys(self) -> Iterator[str]:
         """Yield every key that it may have in the store."""
         if self._is_head_stored:
             yield log.head_key(self.id)
         yield from self._to_store
-        yield from (log.receipt_key(self.id, key) for key in self._receipts)
+        yield from self.receipt_keys()
         for lineage, each in self.logs.items():
             yield from (log.record_key(self.id, lineage, record.revision) for record in each.records)
         for lineage, record in self._saving[1].items() if self._saving else ():
@@ -358,9 +369,13 @@ class DeploymentWrites:
         self._coming = lineage, schema
         return Kept(lineage, carried.catalog.encode())
 
-    def restore_for(self, version: int, schema: Schema, records: list[Record]) -> int:
-        """Return a lineage for a coming version, with the log that an earlier version started from."""
-        return self._branch(version, schema, records)
+    def restore_for(self, version: int, schema: Schema, then: Snapshot) -> int:
+        """Return a lineage for a coming version, with the log that an earlier version started from.
+
+        The writes in that count as made to it, since its entries are not those of its document.
+        """
+        self.writes[version] = then.writes
+        return self._branch(version, schema, then.records)
 
     def refuse_sessions(self) -> None:
         """Note that the coming version may leave its clones out, and so could not keep a session."""
@@ -374,10 +389,12 @@ class DeploymentWrites:
             self._coming_builds, self._two_banks = [], None
         if coming and coming[0] not in self._lineages_in_use:
             self._drop(coming[0])
+            if log.origin_of(coming[0]) > self._latest_origin:
+                self.writes.pop(log.origin_of(coming[0]), None)
 
     def snapshot(self, lineage: int) -> bytes:
         """Encode a lineage's whole log, for `restore_for`."""
-        return log.encode_records(self._log_of(lineage))
+        return encode(Snapshot(self._log_of(lineage), self.writes[log.origin_of(lineage)]))
 
     def _log_of(self, lineage: int) -> list[Record]:
         return [record for record in self._all_records(lineage) if record.changes]
@@ -489,6 +506,10 @@ class DeploymentWrites:
             del self._progress_noted_s[key]
             self._forget_receipt(key)
 
+    def without_entries(self) -> "DeploymentWrites":
+        """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
+        return DeploymentWrites(self.id, Stored(receipts=self._receipts))
+
     def note_election_ids(self, highest: Mapping[str, str]) -> None:
         self.election_ids = highest
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
@@ -499,6 +520,7 @@ class DeploymentWrites:
 
     def _forget_receipt(self, key: str) -> None:
         del self._receipts[key]
+        self.forgotten_s = math.inf
         self._to_store[log.receipt_key(self.id, key)] = None
 
     def _next_revision(self) -> int:
@@ -539,9 +561,9 @@ class DeploymentWrites:
             changes[log.record_key(self.id, lineage, record.revision)] = encode(record)
         if changes or self.revision > self.feeding.revision:
             floors = {lineage: each.floor for lineage, each in self.logs.items() if each.floor}
-            changes[log.head_key(self.id)] = encode(
-                Head(self.revision, floors, dict(self.writes), self._branches, self.election_ids)
-            )
+            counts = dict(self.writes)
+            head = Head(self.revision, floors, counts, self._branches, self.election_ids, self.forgotten_s)
+            changes[log.head_key(self.id)] = encode(head)
             self._is_head_stored = True
         return changes
 

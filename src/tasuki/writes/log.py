@@ -44,12 +44,15 @@ def record_of(revision: int, changes: Changes) -> Record:
     return Record(revision, {space: encode(each) for space, each in changes.items() if each})
 
 
-def encode_records(records: Sequence[Record]) -> bytes:
-    return encode(records)
+class Snapshot(msgspec.Struct, frozen=True, array_like=True):
+    """A lineage's whole log at some moment, and how many writes had been made to it by then."""
 
+    records: list[Record]
+    writes: int
 
-def decode_records(blob: bytes) -> list[Record]:
-    return msgspec.msgpack.decode(blob, type=list[Record])
+    @classmethod
+    def decode(cls, blob: bytes) -> "Snapshot":
+        return msgspec.msgpack.decode(blob, type=cls)
 
 
 def tables_in(record: Record) -> set[str]:
@@ -151,7 +154,8 @@ class Head(msgspec.Struct, frozen=True):
     """A deployment's last revision, each lineage's floor, and how many branches have been made.
 
     `writes` counts those made to the latest version, by the origin of its lineage. `election_ids` has the
-    highest of each role, in decimal, for as long as controllers are connected.
+    highest of each role, in decimal, for as long as controllers are connected. `forgotten_s` is when a
+    receipt was last forgotten.
     """
 
     revision: int = 0
@@ -159,6 +163,7 @@ class Head(msgspec.Struct, frozen=True):
     writes: Mapping[int, int] = {}
     branches: int = 0
     election_ids: Mapping[str, str] = {}
+    forgotten_s: float = 0.0
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,6 +1,6 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
-from collections.abc import Generator, Iterable, Mapping, Sequence
+from collections.abc import Container, Generator, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tasuki.entries import (
@@ -70,6 +70,8 @@ class JointTransaction:
     """An update is judged by the latest version's entries. What it does there is then done to the others'.
 
     So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
+    Each lineage keeps its own rows sound: they follow a member or a group that changes, keep one that is
+    deleted, and do not share a cell of a direct meter.
 
     `size_bytes` is what its changes take in the log and on a switch, and `groups_bytes` the part of that
     which is lists of calls.
@@ -82,6 +84,8 @@ class JointTransaction:
         self._transactions = {version.lineage: Transaction(version.contents) for version in others}
         self._transactions[latest.lineage] = self._own
         self._differs: dict[tuple[Version, Space], bool] = {}
+        self._stale: dict[tuple[Transaction, Space, bytes], None] = {}
+        """The other lineages' users of what an update has changed, but for those that it has changed too."""
         self._step = Step(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
         self.size_bytes = self.groups_bytes = 0
@@ -97,11 +101,16 @@ class JointTransaction:
         rejection = own.apply(update, self._latest.schema, order)
         if rejection is None and update.space in SESSION_SPACES:
             self._log_in_both_pipelines(update)
+        own_rates = self._with_own_rates(update) if rejection is None else {}
+        outcomes = (each.apply_rates(update, schema, order) for each, schema in own_rates.items())
+        rejection = rejection or next(filter(None, outcomes), None)
         if self._step.is_full_after(update.body):
             yield
         while rejection is None:
             steps, done = own.steps[done:], len(own.steps)
-            rejection = (self._repeat(steps) if self._others else None) or self._weigh(steps)
+            rejection = (self._repeat(steps, update, own_rates) if self._others else None) or self._weigh(
+                steps
+            )
             if rejection or not own.stale:
                 break
             if self._step.is_full_after(own.steps[-1][3]):
@@ -110,6 +119,9 @@ class JointTransaction:
             rejection = _TOO_MANY if is_too_many else own.refresh_next()
         if own.steps and self._step.is_full_after(own.steps[-1][3]):
             yield
+        if self._stale and not rejection:
+            rejection = yield from self._refresh_others()
+        self._stale.clear()
         if rows_before and not rejection:
             rejection = _take_room(rows_before, update.key)
         for transaction, mark in zip(self._transactions.values(), marks, strict=True):
@@ -161,17 +173,52 @@ class JointTransaction:
             if space not in self._latest.schema.session_spaces:
                 self._own.put(space, update.key, value)
 
-    def _repeat(self, steps: Iterable[_Step]) -> Rejection | None:
+    def _with_own_rates(self, update: CheckedUpdate) -> dict[Transaction, Schema]:
+        """Find the other lineages in which a row has the same direct meter. Each gives it a free cell."""
+        found: dict[Transaction, Schema] = {}
+        latest, name = self._latest.schema, update.space.name
+        rates = latest.tables[name].rates_table if update.space.kind is Kind.ROW else None
+        for version in self._others if rates else ():
+            schema = version.schema
+            has_them = name in schema.tables and schema.tables[name].rates_table == rates
+            if has_them and version.lineage != self._latest.lineage and schema.has_the_rows_of(latest, name):
+                found.setdefault(self._transactions[version.lineage], schema)
+        return found
+
+    def _refresh_others(self) -> Generator[None, None, Rejection | None]:
+        for transaction, space, key in self._stale:
+            transaction.stale.append((space, key))
+        for transaction in self._transactions.values():
+            while transaction.stale:
+                done = len(transaction.steps)
+                if done + len(transaction.stale) > _MOST_ITEMS or self._work_bytes > _MOST_WORK_BYTES:
+                    return _TOO_MANY
+                if rejection := transaction.refresh_next() or self._weigh(transaction.steps[done:]):
+                    return rejection
+                if self._step.is_full_after(transaction.steps[-1][3]):
+                    yield
+        return None
+
+    def _copy(self, transaction: Transaction, space: Space, key: bytes, value: bytes | None) -> None:
+        old, users = transaction.contents.get(space, key), transaction.contents.users_of(space, key)
+        if value is None and users:
+            return
+        transaction.put(space, key, value_of(order_in(old), body_in(value)) if old and value else value)
+        self._stale.pop((transaction, space, key), None)
+        self._stale.update(dict.fromkeys((transaction, *user) for user in users))
+
+    def _repeat(
+        self, steps: Iterable[_Step], update: CheckedUpdate, own_rates: Container[Transaction]
+    ) -> Rejection | None:
         for space, key, _, value in steps:
+            have_done_it = own_rates if space != update.space else ()
             passed_over = self._with_other_rows(space) if value is None else {}
             if (version := passed_over.get(self._latest.lineage)) is not None:
                 why = f"it does not fit {version.label}: the table has other keys, or const entries"
                 return Rejection(Code.FAILED_PRECONDITION, why)
             for lineage, transaction in self._transactions.items():
-                if transaction is not self._own and lineage not in passed_over:
-                    old = transaction.contents.get(space, key)
-                    in_old_order = value_of(order_in(old), body_in(value)) if old and value else value
-                    transaction.put(space, key, in_old_order)
+                if not (transaction is self._own or transaction in have_done_it or lineage in passed_over):
+                    self._copy(transaction, space, key, value)
             for version in self._others:
                 if value is not None and (rejection := self._why_unfit(version, space, key, value)):
                     return rejection

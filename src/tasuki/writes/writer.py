@@ -8,15 +8,15 @@ no client hears of a write before its save has returned. Even a rejection waits 
 a write that is still on its way, or come from a leader that has been deposed.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Situation
+from tasuki.rollout import Situation, version_key
 from tasuki.writes import log
-from tasuki.writes.deployment import DeploymentWrites, StoreChanges
+from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
 
 LONGEST_WAIT_S = 30.0
 HISTORY_S = 30.0
@@ -87,6 +87,8 @@ class Writer:
         self._to_save: dict[str, None] = {}
         self._to_feed: dict[str, None] = {}
         self._to_delete: StoreChanges = {}
+        self._deleted: deque[tuple[float, DeploymentWrites]] = deque()
+        """The receipts of deployments that are gone, and since when. They are kept as long as any."""
         self._owners: dict[int, DeploymentWrites] = {}
         self._followed: dict[str, object] = {}
         self._plans: object = None
@@ -108,6 +110,23 @@ class Writer:
         """Say whether it is too early in the term to know that the store has all of a deployment's writes."""
         return self.deployment(deployment).feeding.awaits_an_inherited_host(self._situation)
 
+    def answer_of_a_predecessor(self, deployment: str, repeatable: Repeatable) -> Written | None:
+        """Find what a request wrote to a deleted deployment of the same name."""
+        name = deployment.rpartition("@")[0]
+        for writes in (*self._deployments.values(), *(each for _, each in self._deleted)):
+            if writes.id.rpartition("@")[0] == name and (earlier := writes.earlier_answer(repeatable)):
+                return earlier
+        return None
+
+    def may_have_forgotten(self, deployment: str, age_s: float) -> bool:
+        """Say whether the receipt of a write that was first sent so long ago may be gone."""
+        if age_s <= self._history_s:
+            return False
+        sent_s = self._situation.now_s - age_s
+        first = self._situation.state.versions.get(version_key(deployment, 1))
+        is_newer = first is not None and first.acknowledged_s > sent_s  # It may have gone to a predecessor.
+        return is_newer or self.deployment(deployment).forgotten_s > sent_s + self._history_s
+
     # Events
 
     def follow(self, situation: Situation) -> None:
@@ -117,6 +136,8 @@ class Writer:
         if plans != self._plans:
             self._plans = plans
             self._follow_plans(situation)
+        while self._deleted and abs(situation.now_s - self._deleted[0][0]) > self._history_s:
+            self._to_delete.update(dict.fromkeys(self._deleted.popleft()[1].receipt_keys()))
         for name, writes in self._deployments.items():
             generations = state.generations.by_deployment.get(name, [])
             if len(generations) > 1:  # The reports matter only while there is a superseded generation.
@@ -131,7 +152,9 @@ class Writer:
     def _follow_plans(self, situation: Situation) -> None:
         state = situation.state
         for name in self._deployments.keys() - state.deployments.keys():
-            self._to_delete.update(dict.fromkeys(self._deployments.pop(name).all_keys()))
+            gone = self._deployments.pop(name)
+            self._to_delete.update(dict.fromkeys(set(gone.all_keys()) - gone.receipt_keys()))
+            self._deleted.append((situation.now_s, gone.without_entries()))
             self._to_feed[name] = None
             self._followed.pop(name, None)
         self._owners = {}
@@ -215,6 +238,7 @@ class Writer:
         changes, self._to_delete = self._to_delete, {}
         deployments = [self._deployments[name] for name in self._to_save if name in self._deployments]
         for writes in deployments:
+            writes.forgotten_s = min(writes.forgotten_s, self._situation.now_s)
             changes.update(writes.begin_save())
         self._saving, self._unsaved, self._to_save = (self._unsaved, deployments), [], {}
         self._outputs.append(Save(changes))

@@ -144,4 +144,4 @@ def _report(session: "Session", verb: str, wanted: list[dict[str, Any]], written
     from tasuki.cli.display.words import counted
 
     count = counted(len(wanted), "entry", "entries")
-    session.say(written, f"{verb} {count}: version {written.version} is live at revision {written.revision}.")
+    session.say(written, f"{verb} {count}: the write is live, as revision {written.revision}.")

@@ -51,7 +51,8 @@ class ShortCuts:
 
 def _is_plain(request: Request) -> bool:
     is_small = int(request.headers.get("Content-Length", LARGEST_INLINE_BYTES)) < LARGEST_INLINE_BYTES
-    return is_small and len(request.headers.get("Idempotency-Key", "")) <= LONGEST_KEY
+    is_first = "Idempotency-Age" not in request.headers
+    return is_small and is_first and len(request.headers.get("Idempotency-Key", "")) <= LONGEST_KEY
 
 
 async def _answer(handler: _Handler, request: Request, name: str) -> Response:

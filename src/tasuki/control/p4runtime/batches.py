@@ -116,7 +116,8 @@ async def write(switch: Switch, call: Call) -> None:
     updates = framing.Parts(p4r.Update, encoded)
     repeatable = switch.repeatable(call, request, encoded)
     batch = _Batch(len(updates), is_atomic=False)
-    earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
+    name, age_s = switch.deployment.name, calls.age_s(call)
+    earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
     if not (earlier and batch.follow(earlier)):  # What is done is done, whoever is the primary by now.
         await switch.require_primary(request)
         with switch.controllers.changing():

@@ -53,7 +53,8 @@ def _leaves(switch: Switch, prefix: gnmi.Path, paths: Iterable[gnmi.Path]) -> gn
         if len(prefix.elem) + len(asked.elem) <= _DEPTH:  # Nothing lies below a leaf.
             wanted.add(first_steps + _steps(asked.elem))
     notification = gnmi.Notification(timestamp=time.time_ns())
-    for port in switch.leader.state.target(switch.deployment).chain.service.host_ports:
+    release = switch.serving or switch.leader.state.target(switch.deployment)
+    for port in release.chain.service.host_ports:
         name = f"port{port.port}"
         values = {
             "name": gnmi.TypedValue(string_val=name),

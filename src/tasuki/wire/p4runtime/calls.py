@@ -22,6 +22,8 @@ DEPLOYMENT = "tasuki-deployment"
 DEVICE_ID = "tasuki-device-id"
 IDEMPOTENCY_KEY = "idempotency-key"
 """The same on each attempt at one call. A stream that has an earlier one's key replaces it."""
+IDEMPOTENCY_AGE = "idempotency-age"
+"""On a repeat: the seconds since the first attempt."""
 RELAYED = "tasuki-relayed"
 """Set by a relay, which looks for the leader itself. An orchestrator does not pass such a call on."""
 HIGHEST_ELECTION_ID = "tasuki-highest-election-id"
@@ -138,6 +140,11 @@ class GrpcConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._http2.connection_lost(exc)
         self._on_end()
+
+
+def age_s(call: Call) -> int:
+    written = header(call, IDEMPOTENCY_AGE)
+    return int(written) if written.isdecimal() and len(written) < 10 else 0
 
 
 def header(call: Call, name: str) -> str:

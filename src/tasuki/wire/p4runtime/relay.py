@@ -189,17 +189,20 @@ class Relay:
         await _patiently(attempt)
 
     async def forward(self, method: Method, call: Call, metadata: Metadata) -> None:
+        first_sent_s = time.time() - calls.age_s(call)
         await self.admit(metadata)  # A stranger's message is never read.
         key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
         metadata = {**metadata, calls.IDEMPOTENCY_KEY: key}
         if method is service.STREAM:
             await self._forward_stream(call, metadata)
         else:
-            await self._forward_request(method, call, metadata)
+            await self._forward_request(method, call, metadata, first_sent_s)
 
     # Calls with one request
 
-    async def _forward_request(self, method: Method, call: Call, metadata: Metadata) -> None:
+    async def _forward_request(
+        self, method: Method, call: Call, metadata: Metadata, first_sent_s: float
+    ) -> None:
         request, has_begun = await calls.receive_request(call), False
 
         async def attempt() -> None:
@@ -208,7 +211,8 @@ class Relay:
             async with self._at_leader(metadata) as leader:
                 for session in list(self._sessions):
                     await session.is_in_place.wait()
-                async with leader.call(method, metadata) as upstream:
+                age = {calls.IDEMPOTENCY_AGE: str(max(0, round(time.time() - first_sent_s)))}
+                async with leader.call(method, {**metadata, **age}) as upstream:
                     await upstream.send_message(request, end=True)
                     async for last in upstream:
                         if method.cardinality.server_streaming:

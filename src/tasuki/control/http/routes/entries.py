@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterator
 from typing import Annotated
 
 import msgspec
-from fastapi import APIRouter, Query, Request, Response
+from fastapi import APIRouter, Header, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from tasuki import api
@@ -42,17 +42,25 @@ _REASONS = {
 
 @router.post("/{name}/entries", openapi_extra=WRITE_BODY)
 async def write_entries(
-    name: str, request: Request, context: Context, idempotency_key: IdempotencyKey = None
+    name: str,
+    request: Request,
+    context: Context,
+    idempotency_key: IdempotencyKey = None,
+    idempotency_age: Annotated[
+        int, Header(ge=0, le=1 << 31, description="For a repeat: the seconds since it was first sent.")
+    ] = 0,
 ) -> api.Written:
     """Delete, insert and modify rows, in that order, all or nothing. A success is durable and live."""
-    return await write(context, name, await request.body(), idempotency_key)
+    return await write(context, name, await request.body(), idempotency_key, idempotency_age)
 
 
-async def write(context: RequestContext, name: str, body: bytes, idempotency_key: str | None) -> api.Written:
+async def write(
+    context: RequestContext, name: str, body: bytes, key: str | None, age_s: int = 0
+) -> api.Written:
     leader = context.leader
     try:
         written = await leader.entries.write_document(
-            context.full_name(name), body, tenant=context.tenant, idempotency_key=idempotency_key
+            context.full_name(name), body, tenant=context.tenant, idempotency_key=key, age_s=age_s
         )
     except (InputError, NotFoundError):
         await leader.term.confirm()  # A deposed leader may not know the latest version.

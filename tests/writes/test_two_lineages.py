@@ -1,0 +1,48 @@
+"""A write is made to the entries of a version that still serves too, which has rows of its own."""
+
+from tasuki import p4
+from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Update, View, items
+from tasuki.writes.versions import JointTransaction, Version
+from tests.support import externs
+from tests.writes.test_large_groups import DELETE, INSERT, MODIFY, group, member, row, selecting
+
+
+def write(schema: Schema, lineages: list[Contents], *updates) -> None:
+    """The latest lineage comes first."""
+    latest, *others = (Version("", schema, id(each), each) for each in lineages)
+    transaction, outcomes = JointTransaction(latest, others), []
+
+    def decide():
+        for order, update in enumerate(updates):
+            outcomes.append((yield from transaction.apply(schema.check(Update(*update)), order)))
+
+    list(decide())
+    assert not any(outcomes)
+
+
+def test_a_row_that_only_the_serving_version_has_follows_its_member_and_keeps_it():
+    (_, schema), serving, held = selecting(), Contents(), Contents()
+
+    def met() -> tuple[p4.Call, ...]:
+        return View(schema, serving).entries(["table"]).of("table").rows[0].calls
+
+    write(schema, [serving], (INSERT, member(11)), (INSERT, group(1)), (INSERT, row(1)))
+    write(schema, [held, serving], (INSERT, member(11)), (INSERT, group(1)), (MODIFY, member(22)))
+    assert met() == (member(22).call,)
+    write(schema, [held, serving], (DELETE, group(1)), (DELETE, member(22)))
+    write(schema, [held, serving], (INSERT, member(33)))
+    assert met() == (member(33).call,)
+
+
+def test_a_rated_row_gets_a_cell_that_is_free_in_each_version():
+    program, _ = externs.load({"table_entries": [externs.host(1, meter_config=externs.bursts(1, 2))]})
+    schema, serving, held = Schema.of(program, []), Contents(), Contents()
+
+    def rated(address: int) -> TableEntry:
+        match, calls = (p4.Masked(address, (1 << 48) - 1),), (p4.Call("ingress.known", (0,)),)
+        return TableEntry("ingress.hosts", match, calls=calls, meter_config=p4.MeterConfig(0, 1, 0, 2))
+
+    write(schema, [serving], (INSERT, rated(1)))
+    write(schema, [held, serving], (INSERT, rated(2)))
+    rates = serving.spaces[Space(Kind.ROW, schema.tables["ingress.hosts"].rates_table)]
+    assert len({p4.cell_in(items.calls_in(value)[0]) for value in rates.values()}) == 2
