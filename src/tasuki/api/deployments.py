@@ -36,6 +36,9 @@ class DeploymentRequest(Input):
     """What p4c-bm2-ss wrote, for v1model."""
     entries: dict[str, Any] | None = None
     """The P4 tutorials' runtime file: `{"table_entries": [...]}`."""
+    # Gains an edit that loses no write, and shares the log of writes instead of copying it. No gain in time
+    # was measured. It is off so that a file says all that a version holds. Turn it on where entries are
+    # written at run time. See journal/one-revision-for-each-packet.md.
     keep_entries: bool = False
     """Start from the present entries, writes included. `entries` then fills only the tables that are new."""
     ports: list[Port] = Field(min_length=1)

@@ -34,6 +34,10 @@ VxlanHost = Annotated[
     str | None,
     typer.Option(metavar="IP", help="Where endpoints take VXLAN, from anyone.", show_default="127.0.0.1"),
 ]
+# Gains delays that are the links' and not the emulator's: a call on an idle link took 3.3 ms, against 107 ms
+# with batching on a full machine. It is off because batches are what carry a million packets a second, and
+# because a node that is scheduled late can then drop packets. Turn it on to measure delay or goodput at low
+# rates. See journal/measuring-with-real-tcp.md and journal/batching.md.
 ExactTiming = Annotated[
     bool | None,
     typer.Option(help="For measuring delay at low rates: no batching, and no bursts past a link's capacity."),
@@ -52,6 +56,8 @@ def up(
     vxlan_host: VxlanHost = None,
     deliver_to: DeliverTo = None,
     exact_timing: ExactTiming = None,
+    # Gains a crash that lasts, with no figure measured. It is off because nothing then heals by itself. Turn
+    # it on to test faults, or to look at what a dead process left. No journal entry is about it.
     no_restart: Annotated[bool, typer.Option("--no-restart", help="Leave dead processes dead.")] = False,
     cluster: Annotated[Path | None, typer.Option(help="A file from `tasuki cluster init`.")] = None,
     machine: Annotated[str | None, typer.Option(help="Which machine of that file this is.")] = None,
@@ -96,6 +102,9 @@ def start(
     name: ProcessName,
     state: State,
     wipe: Annotated[bool, typer.Option("--wipe", help="Empty its disk first.")] = False,
+    # Gains a store that serves while one member is down and a second has rebooted. The time saved was not
+    # measured. It is off because an old disk that votes can lose acknowledged writes. Turn it on only in that
+    # case, if the disk is surely current. See journal/a-store-member-with-an-old-disk.md.
     trust_disk: Annotated[
         bool,
         typer.Option(

@@ -58,6 +58,9 @@ def verify(
 def backup(
     file: Annotated[Path, typer.Argument(help="The backup to write.")],
     state: State,
+    # Gains a backup of what is still sound in a damaged store, with no figure measured. It is off so that a
+    # backup that lacks something never passes for a whole one. Turn it on when `verify` finds damage and no
+    # sound backup is recent enough. No journal entry is about it.
     salvage: Annotated[bool, typer.Option("--salvage", help="Save a damaged store, to a new file.")] = False,
 ) -> None:
     """Copy the store as it is at one instant, and verify the copy. The cluster carries on meanwhile.

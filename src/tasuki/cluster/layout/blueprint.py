@@ -82,8 +82,8 @@ class Blueprint:
     processes: Mapping[str, Process]
     fabric: Mapping[str, Any]
     vxlan_host: str | None = None
-    exact_timing: bool = False
-    local_store_tls: bool = False
+    exact_timing: bool = False  # For its gain and its price, see `ExactTiming` in cli/cluster.py.
+    local_store_tls: bool = False  # No choice: `tasuki up` sets it for every etcd on one machine.
     inherited_id: str = ""
     secrets_number: int = 1
     also_accepted: Secrets | None = None
