@@ -89,17 +89,22 @@ class Version:
 
 @dataclass
 class Model:
-    """`starts` has each version as it began. `writes` counts those since the entries were last replaced."""
+    """`starts` has each version as it began. `writes` counts those made to the present entries.
+
+    Entries that an undo brings back come with their count, which is in `writes_at_start`, by version.
+    """
 
     latest: Version
     serving: Version
     starts: list[Version] = field(default_factory=list)
     writes: int = 0
+    writes_at_start: dict[int, int] = field(default_factory=dict)
     is_paused: bool = False
 
-    def acknowledge(self, version: Version, *, keeps: bool) -> None:
-        self.latest, self.writes = version, self.writes * keeps
+    def acknowledge(self, version: Version, *, keeps: bool, restores: int = 0) -> None:
+        self.latest, self.writes = version, self.writes if keeps else self.writes_at_start.get(restores, 0)
         self.starts.append(copy.deepcopy(version))
+        self.writes_at_start[len(self.starts)] = self.writes
         if not self.is_paused:
             self.serving = version
 
@@ -241,11 +246,14 @@ class Comparison:
         restored = copy.deepcopy(model.starts[number - 1])
         restored.file = copy.deepcopy(restored.tables)
         kept = restored.keeping(model.latest) if model.writes else None
-        self._follow(self.client.restore(self.switch.name, number), kept or restored, keeps=bool(kept))
+        acknowledgement = self.client.restore(self.switch.name, number)
+        self._follow(acknowledgement, kept or restored, keeps=bool(kept), restores=number)
 
-    def _follow(self, acknowledgement: api.Acknowledgement, version: Version, *, keeps: bool) -> None:
+    def _follow(
+        self, acknowledgement: api.Acknowledgement, version: Version, *, keeps: bool, restores: int = 0
+    ) -> None:
         assert acknowledgement.discarded_writes == (0 if keeps else self.model.writes)
-        self.model.acknowledge(version, keeps=keeps)
+        self.model.acknowledge(version, keeps=keeps, restores=restores)
         if not self.model.is_paused:
             self.client.wait_until_live(self.switch.name, acknowledgement.version)
 
