@@ -5,7 +5,7 @@ had about 1% of its packets delivered.
 
 **Cause.** Only excess had a limit on time, and a link's packets were run in the order in which they came.
 
-**Fix.** A segment runs for 25 ms in a turn. The loop puts its further packets aside, and they are held as for a flip, and let go a
+**Fix.** A segment runs for 25 ms more than its bytes earn. The loop puts its further packets aside, and they are held as for a flip, and let go a
 turn at a time. While links are behind they get half of the time at most. A backlog that stands limits its own deployment's ports.
 One deployment can no longer fill a node's holds.
 

@@ -14,7 +14,6 @@ import os
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
-_COMPILER_NICENESS = 19
 # One core in so many is kept from the nodes, up to a number that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
 
@@ -63,9 +62,8 @@ def become_loader() -> None:
 
 
 def become_compiler() -> None:
-    """Behind all others, since a segment runs without its machine code too.
+    """For a loader that compiles. It may use the cores that nodes stay off, too.
 
-    It may use the cores that nodes stay off, or on a full machine it would never finish.
+    It falls no further behind. Edits wait for it with copies out of service, and bytecode keeps cores full.
     """
     os.sched_setaffinity(0, os.sched_getaffinity(0) | _kept_cores)
-    os.setpriority(os.PRIO_PROCESS, 0, _COMPILER_NICENESS)

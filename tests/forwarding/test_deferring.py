@@ -80,6 +80,21 @@ def test_another_deployments_packets_pass_a_slow_ones_which_all_follow_in_order(
     assert switch.machine.deferred_bytes() == {}
 
 
+def test_a_fast_segment_is_not_deferred_when_many_links_bring_their_backlog_in_one_turn():
+    switch, packet_s = Switch(), 2e-6
+    switch.machine.runner(2, 0)._packet_s = packet_s
+    switch.receive(FAST, range(packets := round(2 * MOST_RUN_S / packet_s)), size_bytes=256)
+    assert len(switch.sent) == packets
+
+
+def test_what_waits_for_a_fast_link_is_handled_a_millisecond_at_a_time():
+    machine = Switch().machine
+    machine.receive_packets("west", record(FAST, bytes(246)) * 5000)
+    machine.advance()
+    batches = [item for item in machine.take("b", math.inf) if isinstance(item, Batch)]
+    assert [len(batch.records) for batch in batches] == [125_000] * 10
+
+
 def test_deferred_excess_is_dropped_once_it_has_had_its_time():
     switch = Switch()
     switch.receive(SLOW | EXCESS, range(1000))

@@ -265,6 +265,19 @@ def test_the_next_generation_resumes_buffered_packets_and_takes_them_into_its_bo
     assert [sum(p.balance for p in scene.progress(number).values()) for number in (1, 2)] == [0, 0]
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_packets_that_come_while_a_refusal_travels_are_all_buffered_until_the_second_sweep(seed):
+    scene = Scene(stateless(1), seed)
+    scene.kill("d")
+    scene.cut("a", "b")
+    scene.traffic(4)
+    scene.run()
+    for number, counts in [(1, {"entered": 4}), (2, {"entered": 4, "no_path": 4})]:
+        for node in ("west", "a"):
+            scene.nodes[node].sweep("tenant", number)
+        assert scene.counts("tenant") == counts
+
+
 def test_a_restarted_switch_cannot_revive_the_edges_of_its_last_life():
     first = stateless(1)
     scene = Scene(first)

@@ -49,11 +49,13 @@ SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
 STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 4, 256
 # All other packets wait while segments run. So excess gets this long until the node has caught up.
 MOST_EXCESS_S = 0.1
-# And one segment gets this long in a *turn*. Its further packets go to this outlet unrun, just as they came.
+# And one segment gets this long in a *turn* for its held packets. The rest go to this outlet unrun, just as
+# they came.
 MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
-# While a node is behind, a segment may also run only that much longer than this for each of its bytes. Else
-# it could take a little from every turn, and so keep a fast link from ever being caught up with.
-RUN_S_PER_BYTE = 16e-9
+# For packets from links it may run that much longer than this for each of their bytes, until the node has
+# caught up. So a slow segment cannot take a little from every turn, and a fast one is deferred only
+# once it has had the longest turn.
+RUN_S_PER_BYTE, LONGEST_TURN_S = 16e-9, 0.1
 RELEASED = 0
 """The link by which held packets come back into the loop."""
 # For the frames that a segment has made too large for their link, and for those so large that this may yet
@@ -64,8 +66,13 @@ TRACE_BODY = struct.Struct("<QQQ")
 with; then the fingerprint that it came with, and the port that it came by."""
 _MIXER, _WORD = 0x9E3779B97F4A7C15, (1 << 64) - 1
 _BURST_S, _MOST_SAVED_S = 1.0, 600.0
-PIECE_BYTES = 16 << 10
-"""Packets that must wait are kept in *pieces*: batches of about this size at most, from one group each."""
+PIECE_BYTES, LARGEST_PIECE_BYTES = 16 << 10, 256 << 10
+"""Packets that must wait are kept in *pieces*: batches from one group each, of the first size at most.
+
+Python's work goes by the piece, and adds to the load of a node that is behind already. So pieces are as
+large as the second in a hold, and as large as that for a link which can send it in `PIECE_S`.
+"""
+PIECE_S = 0.001
 
 Records = bytes | bytearray | memoryview
 
@@ -169,7 +176,7 @@ class Rule:
     """For packets from the links in `sources`: run, and take the output port's group, or else take group 0.
 
     A group whose exit is None has no path. All the rules of one runner share its `allowance`, without
-    which every further copy is excess. One that `may_defer` runs only for `MOST_RUN_S` in a turn.
+    which every further copy is excess. One that `may_defer` runs only for so long in a turn.
     A frame that its runner gives out with more than `large_bytes` leaves a trace in `MAY_GROW_OUTLET`.
     """
 
@@ -215,7 +222,7 @@ class Loop(Protocol):
     def forget_markers(self, link: int, /) -> None: ...
     def begin_turn(self) -> None: ...
     def has_deferred(self) -> bool: ...
-    def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]: ...
+    def divide(self, records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]: ...
     def readdress(
         self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
     ) -> tuple[bytes, bytes]: ...
@@ -282,6 +289,7 @@ class PacketLoop:
         self.is_behind = False  # Set while some link has more waiting than was read.
         self._turn_s: defaultdict[int, float] = defaultdict(float)  # By the runner's `id`.
         self._debt_s: defaultdict[int, float] = defaultdict(float)  # Since the node last caught up.
+        self._deferred: set[int] = set()  # In this turn.
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
@@ -382,6 +390,7 @@ class PacketLoop:
         """Gives every segment its time again, unless later packets would then overtake deferred ones."""
         if not self.has_deferred():
             self._turn_s.clear()
+            self._deferred.clear()
             if not self.is_behind:
                 self._debt_s.clear()
 
@@ -408,13 +417,13 @@ class PacketLoop:
         self._sent_markers.pop(link, None)
         self._received_markers.pop(link, None)
 
-    def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
+    def divide(self, records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:
         """Returns a batch's pieces, in the order in which they began. Each group's packets stay in order."""
         pieces: list[tuple[bytearray, array[int]]] = []
         newest: dict[int, tuple[bytearray, array[int]]] = {}
         for each, (tag, packet) in zip(memoryview(origins).cast("Q"), split_records(records), strict=True):
             place = each % REVISIONS
-            if place not in newest or len(newest[place][0]) >= PIECE_BYTES:
+            if place not in newest or len(newest[place][0]) + len(record(tag, packet)) > most_bytes:
                 newest[place] = bytearray(), array("Q")
                 pieces.append(newest[place])
             newest[place][0].extend(record(tag, packet))
@@ -464,7 +473,11 @@ class PacketLoop:
                 self._counts[tag, Event.RUN_US] += round(run_s * 1e6)
 
     def _is_out_of_time(self, runner: int, link: int) -> bool:
-        return self._turn_s[runner] > MOST_RUN_S or (link != RELEASED and self._debt_s[runner] > MOST_RUN_S)
+        """Once it is, it stays so for the turn, or later packets would overtake the deferred ones."""
+        spent_s = self._turn_s[runner] if link == RELEASED else self._debt_s[runner]
+        if spent_s > MOST_RUN_S or self._turn_s[runner] > LONGEST_TURN_S:
+            self._deferred.add(runner)
+        return runner in self._deferred
 
     def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
         """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""

@@ -19,6 +19,7 @@ from tasuki.emulator.engine import (
 )
 from tasuki.forwarding.packets import (
     EXCESS,
+    PIECE_BYTES,
     Exit,
     IngressRule,
     PacketLoop,
@@ -120,7 +121,8 @@ def test_both_divide_and_readdress_a_batch_alike(seed):
     records = b"".join(record(7 | random.choice(MARKS), draw_frame(random)) for _ in range(2000))
     origins = array("Q", [origin(random.getrandbits(32), *random.choice(places)) for _ in range(2000)])
     native, twin, batch = NativeLoop(48), PacketLoop(48), (records, origins.tobytes())
-    assert native.divide(*batch) == twin.divide(*batch)
+    for most_bytes in (1, 700, PIECE_BYTES):
+        assert native.divide(*batch, most_bytes) == twin.divide(*batch, most_bytes)
     assert native.readdress(*batch, 5, 6, Exit(1, 9, 70)) == twin.readdress(*batch, 5, 6, Exit(1, 9, 70))
 
 

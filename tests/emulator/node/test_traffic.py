@@ -12,7 +12,6 @@ from collections import Counter
 import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
-from tasuki.forwarding.packets import PIECE_BYTES
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
 from tests.support.process_probes import process_probe_of
@@ -176,8 +175,8 @@ async def test_a_link_carries_no_more_than_its_capacity_and_the_rest_waits(start
         rig.send(Packet(0, number).frame(998))
     await until(lambda: len(rig.received) + rig.counts()["link_overload"] == 100)
     assert [packet.number for packet in await rig.all_delivered()] == list(range(100))
-    burst_bytes = 10_000
-    assert (PIECE_BYTES + 1000 + burst_bytes) / 1000 + 100 * (time.monotonic() - started) >= 100
+    queue_bytes, burst_bytes = 1 << 14, 10_000
+    assert (queue_bytes + burst_bytes) / 1000 + 100 * (time.monotonic() - started) >= 100
 
 
 async def test_a_burst_after_a_lull_is_not_dropped(start_rig):

@@ -145,7 +145,7 @@ def apply_cells(values: mmap, marks: memoryview, value_bytes: int, records: byte
     """Returns False, and changes nothing, if the records do not fit."""
 
 def fingerprint(frame: bytes, /) -> int: ...
-def divide_batch(records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
+def divide_batch(records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:
     """See `divide` of `tasuki.forwarding.packets.PacketLoop`, and for the next its `readdress`."""
 
 def readdress_batch(

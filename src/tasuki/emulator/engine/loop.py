@@ -72,8 +72,8 @@ class NativeLoop:
     def has_deferred(self) -> bool:
         return self._loop.has_deferred()
 
-    def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
-        return _native.divide_batch(records, origins)
+    def divide(self, records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:
+        return _native.divide_batch(records, origins, most_bytes)
 
     def readdress(
         self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /

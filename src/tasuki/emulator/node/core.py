@@ -448,15 +448,15 @@ class Node:
     def _go_on(self) -> None:
         """Goes on with long work. While links are behind, deferred packets get half of the time at most."""
         with self.exclusive():
-            started_at = time.monotonic()
-            if started_at < self._resting_until and self._datapath.is_behind():
+            started_s = time.thread_time()
+            if time.monotonic() < self._resting_until and self._datapath.is_behind():
                 self._next_turn = self._loop.call_later(_REST_S, self._go_on)
                 return
             self._next_turn = None
             self._machine.next_turn()
             self._carry_out()
-            now = time.monotonic()
-            self._resting_until = now + (now - started_at if self._machine.deferred_bytes() else 0)
+            now, spent_s = time.monotonic(), time.thread_time() - started_s
+            self._resting_until = now + (spent_s if self._machine.deferred_bytes() else 0)
             self._overload.report_deferred(self._directory, self._machine, now)
 
     def _retry(self) -> None:

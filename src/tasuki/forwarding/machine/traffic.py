@@ -21,9 +21,12 @@ from tasuki.forwarding.packets import (
     EXCESS,
     GROWN_OUTLET,
     LARGEST_PACKET_BYTES,
+    LARGEST_PIECE_BYTES,
     MAY_GROW_OUTLET,
     MOST_EXCESS_S,
     ORIGIN_BYTES,
+    PIECE_BYTES,
+    PIECE_S,
     RELEASED,
     SAMPLES_OUTLET,
     STRAYS_OUTLET,
@@ -224,7 +227,7 @@ class Traffic:
     def _defer(self, batch: Batch) -> None:
         """Holds packets that the loop had no time to run. They are older than any that their entry holds."""
         vertices: dict[Vertex, None] = {}
-        for piece in reversed(self._pieces(batch)):
+        for piece in reversed(self._pieces(batch, LARGEST_PIECE_BYTES)):
             vertex = self.vertices[piece.place[0]]
             vertex.held.appendleft(piece)
             self._note_held(vertex, len(piece.records))
@@ -269,8 +272,14 @@ class Traffic:
     def _readdress(self, batch: Batch, vertex: Vertex, group: int, exit_: Exit) -> Batch:
         return Batch(*self.loop.readdress(*batch, vertex.tag, group, exit_))
 
-    def _pieces(self, batch: Batch) -> list[Batch]:
-        return [Batch(*piece) for piece in self.loop.divide(*batch)]
+    def _pieces(self, batch: Batch, most_bytes: int = PIECE_BYTES) -> list[Batch]:
+        return [Batch(*piece) for piece in self.loop.divide(*batch, most_bytes)]
+
+    def _send_packets(self, neighbour: str, batch: Batch) -> None:
+        mbps = self._mbps[neighbour]
+        most_bytes = LARGEST_PIECE_BYTES if mbps is None else round(mbps * 1e6 / 8 * PIECE_S)
+        for piece in self._pieces(batch, min(max(most_bytes, PIECE_BYTES), LARGEST_PIECE_BYTES)):
+            self.send(neighbour, piece)
 
     def _put_back(self, batch: Batch) -> int:
         """Gives packets to the loop again, each at the revision that it had. Returns their size."""
@@ -452,8 +461,7 @@ class Traffic:
         """Moves what the loop has put out to outboxes, holds, buffering and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
             if outlet < _OWN:
-                for piece in self._pieces(Batch(records, origins)):
-                    self.send(self._neighbours[outlet], piece)
+                self._send_packets(self._neighbours[outlet], Batch(records, origins))
                 continue
             if outlet == SAMPLES_OUTLET:
                 self._take_samples(Batch(records, origins))
@@ -575,7 +583,7 @@ class Traffic:
                 self._count_out(vertex.tag, "too_big", piece.packets - fitting.packets)
             if fitting.packets:
                 self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], fitting.packets)
-                self.send(neighbour, fitting)
+                self._send_packets(neighbour, fitting)
 
     def _delivery(self, outlet: int, records: bytes, packets: int) -> Delivery | PacketsIn:
         if (port := self.deliveries[outlet]).is_cpu:
@@ -608,7 +616,7 @@ class Traffic:
             self._count_out(vertex.tag, "hold_overflow", batch.packets)
         else:
             self._note_held(vertex, size_bytes)
-            vertex.held += self._pieces(batch)
+            vertex.held += self._pieces(batch, LARGEST_PIECE_BYTES)
             if (segment := vertex.segment_to_claim) is not None:
                 self.to_claim.append((vertex.generation, segment))
 

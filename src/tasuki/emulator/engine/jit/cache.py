@@ -101,7 +101,7 @@ def _wait_for_turn(locks: BinaryIO) -> None:
 
 
 def _compilers() -> int:
-    return max(2, (os.cpu_count() or 1) // _CORES_PER_COMPILER)
+    return max(2, len(os.sched_getaffinity(0)) // _CORES_PER_COMPILER)
 
 
 def _processor() -> str:

@@ -4,7 +4,8 @@
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14, RELEASED = 0 };
 enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
 enum { SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
-static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, RUN_S_PER_BYTE = 16e-9, BURST_S = 1, MOST_SAVED_S = 600;
+static const double MOST_EXCESS_S = 0.1, BURST_S = 1, MOST_SAVED_S = 600;
+static const double MOST_RUN_S = 0.025, RUN_S_PER_BYTE = 16e-9, LONGEST_TURN_S = 0.1;
 /* A run that seems to have taken longer may have lost its core on the way. */
 static const double SURELY_RUN_S = 0.0005;
 
@@ -151,8 +152,11 @@ void loop_begin_turn(Loop *self) {
 }
 
 static inline bool is_out_of_time(Loop *self, Machine *machine, i64 link) {
-    return (machine->turn == self->turn && machine->turn_s > MOST_RUN_S) ||
-           (link != RELEASED && machine->spell == self->spell && machine->debt_s > MOST_RUN_S);
+    double turn_s = machine->turn == self->turn ? machine->turn_s : 0;
+    double debt_s = machine->spell == self->spell ? machine->debt_s : 0;
+    if ((link == RELEASED ? turn_s : debt_s) > MOST_RUN_S || turn_s > LONGEST_TURN_S)
+        machine->deferred_until = self->turn + 1;
+    return machine->deferred_until > self->turn;
 }
 
 /* Runs are timed by the wall clock, since the processor's takes a system call. That only checks long ones. */

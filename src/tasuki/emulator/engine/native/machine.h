@@ -111,6 +111,7 @@ typedef struct {
     Allowance allowance;
     u64 turn, spell;       /* those of the loop in which it last ran */
     double turn_s, debt_s; /* its time in that turn, and in that spell beyond what its bytes have earned */
+    u64 deferred_until;    /* the turn after the last in which it ran out of time */
 } Machine;
 
 typedef struct {

@@ -1,7 +1,7 @@
 /* Work on batches that wait outside the loop. The twins are `divide` and `readdress` of PacketLoop. */
 #include "records.h"
 
-enum { PIECE_BYTES = 16 << 10, REMEMBERED_PLACES = 1 << 10 };
+enum { REMEMBERED_PLACES = 1 << 10 };
 
 /* `place` is the low half of its packets' origins: their tag and group. */
 typedef struct {
@@ -22,37 +22,68 @@ static PyObject *batch_of(Buffer *records, Buffer *origins) {
     return Py_BuildValue("NN", first, second);
 }
 
-/* Returns the piece that a place's next packet joins. `hint` is where its newest may be, counted from 1. */
-static Piece *open_piece(Buffer *pieces, u32 place, size_t *hint) {
+/* Returns the number of the piece that a place's next record joins. `hint` is where its newest may be, from 1. */
+static size_t open_piece(Buffer *pieces, u32 place, size_t fullest_bytes, size_t *hint) {
     Piece *all = (Piece *)pieces->bytes;
     size_t count = pieces->used / sizeof(Piece), number = *hint;
     if (number && all[number - 1].place != place)
         for (number = count; number && all[number - 1].place != place;)
             number--;
-    if (!number || all[number - 1].records.used >= PIECE_BYTES) {
+    if (!number || all[number - 1].records.room > fullest_bytes) {
         append(pieces, &(Piece){.place = place}, sizeof(Piece));
         number = count + 1;
     }
-    *hint = number;
-    return (Piece *)pieces->bytes + number - 1;
+    return (*hint = number) - 1;
 }
 
+/* Makes a piece's bytes objects, at the sizes in its buffers' `room`, and points the buffers into them. */
+static PyObject *empty_batch(Piece *piece) {
+    PyObject *records = PyBytes_FromStringAndSize(NULL, piece->records.room);
+    PyObject *origins = PyBytes_FromStringAndSize(NULL, piece->origins.room);
+    if (records && origins) {
+        piece->records.bytes = (u8 *)PyBytes_AS_STRING(records);
+        piece->origins.bytes = (u8 *)PyBytes_AS_STRING(origins);
+    }
+    return Py_BuildValue("NN", records, origins);
+}
+
+static inline void fill(Buffer *self, const void *bytes, size_t length) {
+    memcpy(self->bytes + self->used, bytes, length);
+    self->used += length;
+}
+
+/* It measures first, so that each packet is copied once. A node that is behind passes all its packets through this. */
 PyObject *divide_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Frame records, origins, packet;
-    if (!PyArg_ParseTuple(arguments, "y#y#", &records.bytes, &records.length, &origins.bytes, &origins.length))
+    Py_ssize_t most_bytes;
+    if (!PyArg_ParseTuple(arguments, "y#y#n", &records.bytes, &records.length, &origins.bytes, &origins.length,
+                          &most_bytes))
         return NULL;
-    Buffer pieces = {0};
+    Buffer pieces = {0}, numbers = {0};
     size_t hints[REMEMBERED_PLACES] = {0};
+    Frame unmeasured = records, their_origins = origins;
     u64 origin;
-    for (u16 tag; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);) {
-        Piece *piece = open_piece(&pieces, origin, &hints[mix(0, (u32)origin) % REMEMBERED_PLACES]);
-        append_record(&piece->records, tag, packet);
-        append(&piece->origins, &origin, sizeof origin);
+    u16 tag;
+    while (next_record(&unmeasured, &tag, &packet) && next_origin(&their_origins, &origin)) {
+        Py_ssize_t size = RECORD_HEADER_BYTES + packet.length;
+        size_t *hint = &hints[mix(0, (u32)origin) % REMEMBERED_PLACES];
+        size_t number = open_piece(&pieces, origin, Py_MAX(most_bytes - size, 0), hint);
+        ((Piece *)pieces.bytes)[number].records.room += size;
+        ((Piece *)pieces.bytes)[number].origins.room += sizeof origin;
+        append(&numbers, &number, sizeof number);
     }
     PyObject *divided = PyList_New(0);
     FOR_EACH(Piece, piece, pieces)
-        add_to(&divided, batch_of(&piece->records, &piece->origins));
+        add_to(&divided, empty_batch(piece));
+    FOR_EACH(size_t, number, numbers) {
+        if (!divided || !next_record(&records, &tag, &packet) || !next_origin(&origins, &origin))
+            break;
+        Piece *piece = (Piece *)pieces.bytes + *number;
+        fill(&piece->records, packet.bytes - RECORD_HEADER_BYTES, RECORD_HEADER_BYTES + packet.length);
+        fill(&piece->origins, &origin, sizeof origin);
+    }
     release(&pieces);
+    release(&numbers);
     return divided;
 }
 
