@@ -1,14 +1,16 @@
-# Open: a planned stop does not count what a rack keeps for a port that has yet to open
+# A planned stop did not count what a rack kept for a port that had yet to open
 
-**Seen.** In one seed of 270 of the simulator's `--stops`, a rack had restarted and had no routes yet when the cluster was
+**Seen.** Found by the author of the fixes to stops. In one seed of 270 of the simulator's `--stops`, a rack had restarted and had no routes yet when the cluster was
 stopped. Two packets that it had read were gone after the restart, and counted nowhere.
 
-**Cause.** A rack counts such strays only once it gives them up, which takes 20 s for an announced port. The stop neither
-waits for that nor asks for it.
+**Cause.** A rack counts such strays only once it gives them up, and none before its first config. The stop neither waited for
+that nor asked for it. It could not have asked, since a rack that has just restarted takes no config until its boot is stored.
 
-**Fix.** Not tried yet. The stop should tell racks to give their strays up, and wait for that report before it
-saves the counts.
+**Fix.** A rack reports how many it keeps for each VNI, as promptly as drops. A stop stores that with the rack's tally, and so
+does the last report of a rack that leaves for an upgrade. If the same process starts again, they enter or are given up as
+before. If another does, they are counted as `no_path` for the deployment that has the VNI.
 
-**Test.** `test_a_stop_counts_the_packets_that_wait_at_a_rack…` in `tests/rollout/test_stops.py`, which is expected to fail.
+**Test.** `test_a_stop_counts_the_packets_that_wait_at_a_rack…` in `tests/rollout/test_stops.py`, and
+`test_a_stop_counts_what_a_rack_keeps…` in `tests/cluster/test_planned_stop.py`.
 
-**Cost.** None yet.
+**Cost.** A stop takes a second more if some port is not open. Reports and tallies have the new field `strays`.

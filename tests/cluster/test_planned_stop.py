@@ -92,6 +92,19 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
         eventually(is_accounted_for)
 
 
+def test_a_stop_counts_what_a_rack_keeps_for_a_port_that_has_not_opened(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        rig.client.stop_cluster()
+        rig.cluster.stop(RACKS[0])
+        eventually(lambda: rig.client.endpoint(RACKS[0]).state == "down")
+        rig.cluster.start(RACKS[0])
+        eventually(lambda: rig.client.endpoint(RACKS[0]).state == "up")
+        rig.send(100, FRAME, count=5)
+    with running_rig(tmp_path) as rig:
+        assert held_by(rig, "app")[2:5] == (5, 0, {"no_path": 5})
+
+
 def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)

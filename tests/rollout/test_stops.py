@@ -170,20 +170,25 @@ def test_a_switch_that_takes_long_to_load_does_not_keep_flows_with_a_path_from_s
     assert version_met(world, "a") == 1
 
 
-@pytest.mark.xfail(
-    reason="A stop does not count what a rack keeps for a port that has yet to open.", strict=True
-)
-def test_a_stop_counts_the_packets_that_wait_at_a_rack_which_has_just_restarted():
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize("come_back", [start, restart_all])
+def test_a_stop_counts_the_packets_that_wait_at_a_rack_which_has_just_restarted(come_back, has_new_leader):
     world = Scenario()
     world.deploy("a", "x")
+    world.send_packets = lambda: None
+    world.wait(2)
+    before = packet_counts(world.leader.state)["a"]
     port = world.promises.stored["a"][1].chain.service.ports[0]
     world.wiring.kill(port.endpoint)
     world.wiring.start(port.endpoint)
     world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
-    world.send_packets = lambda: None
-    stop_and_restart(world)
+    stop(world)
+    come_back(world)
+    if has_new_leader:
+        world.leader = world.leader_type(world)
     world.settle()
-    assert world.promises.packets[-1].delivered or packet_counts(world.leader.state)["a"]["no_path"] == 1
+    fate = "delivered" if world.promises.packets[-1].delivered else "no_path"
+    assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1}
 
 
 def test_a_restore_loads_a_racks_only_switch_again():

@@ -219,3 +219,5 @@ class NodeReport:
     has_left: bool = False
     """It has said goodbye to its neighbours, and is about to restart. So its counts are final."""
     counting: tuple[str, ...] = ()
+    strays: Mapping[int, int] = field(default_factory=dict)
+    """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""

@@ -33,6 +33,7 @@ def absorb(
     if report.boot != tally.boot:
         for deployment, counts in _last_counts(tally, before_restart).items():
             add_to_totals(state, deployment, counts=counts)
+        _count_lost_strays(state, node, _last_strays(tally, before_restart))
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
@@ -60,7 +61,38 @@ def absorb(
         closed=tuple(sorted(closed)),
         left=tuple(sorted(left)),
         counting=report.counting,
+        strays=report.strays if report.has_left else {},
     )
+
+
+def note_strays(state: State, node: str, report: NodeReport) -> None:
+    """Remember what a stopped endpoint keeps, having taken in this report.
+
+    They cannot be counted yet, since they do enter if the cluster starts again with the same process.
+    """
+    if (tally := state.tallies[node]).strays != report.strays:
+        state.tallies[node] = replace(tally, strays=report.strays)
+
+
+def _last_strays(tally: Tally, before_restart: NodeReport | None) -> Mapping[int, int]:
+    """Return the strays that go with `_last_counts`, in which some of the tally's may be counted by now."""
+    if tally.strays and before_restart and before_restart.boot == tally.boot:
+        return before_restart.strays
+    return tally.strays
+
+
+def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -> None:
+    """Count them as their endpoint would have, had it lived to give them up."""
+    if not strays:
+        return
+    unclaimed = dict(strays)
+    for deployment in state.deployments.values():
+        serving = state.release(deployment.serving)
+        for port in serving.chain.service.host_ports if serving else ():
+            if port.endpoint == endpoint and (packets := unclaimed.pop(port.vni, 0)):
+                add_to_totals(state, deployment.id, counts={"entered": packets, "no_path": packets})
+    if unclaimed:
+        add_to_totals(state, NO_DEPLOYMENT, counts={"unknown_vni": sum(unclaimed.values())})
 
 
 def with_latest_counts(given: State, observed: Observed) -> State:
@@ -70,7 +102,8 @@ def with_latest_counts(given: State, observed: Observed) -> State:
         for report in (observed.reports.get(node), observed.before_restart.get(node)):
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
                 kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
-                state.tallies[node] = replace(tally, counts=kept)
+                strays = report.strays if tally.strays else {}
+                state.tallies[node] = replace(tally, counts=kept, strays=strays)
     return state
 
 
@@ -90,6 +123,7 @@ def retire_node(state: State, node: str, now_s: float) -> None:
     tally = state.tallies[node]
     retire_pipeline(state, node, now_s)
     del state.tallies[node]
+    _count_lost_strays(state, node, tally.strays)
     for deployment, counts in tally.counts.items():
         add_to_totals(state, deployment, counts=counts)
 

@@ -63,6 +63,8 @@ class Policy:
     """It waits this long for one whose switch cannot be drained, since a failure may be all that hinders."""
     stop_waits_s: float = 5.0
     """A planned stop waits this long, with no progress, for traffic to come to rest or for a holder."""
+    strays_reported_within_s: float = 1.0
+    """A rack tells within this time of the packets that it keeps for a port that has yet to open."""
     fewest_in_a_crowd: int = 8
     """So many rollouts at once keep the leader busy, and work that can wait then does."""
     crowd_lull_s: float = 1.0

@@ -361,6 +361,8 @@ class Tally:
     left: tuple[int, ...] = ()
     """The generations of which it gave its final counts as it left, to be restarted."""
     counting: tuple[str, ...] = ()
+    strays: Mapping[int, int] = field(default_factory=dict)
+    """By VNI, what it kept for unopened ports when it was stopped or left. They are lost if it restarts."""
 
 
 @dataclass(frozen=True, slots=True)

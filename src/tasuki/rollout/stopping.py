@@ -30,11 +30,26 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
     It goes on for as long as it makes progress. To repeat it does no harm, and saves what has been missed.
     """
     yield from until(lambda: now().observed.is_complete)
+    may_have_strays = _has_unopened_port(now())
     yield from commit(lambda situation: _end_all_routes(situation, author))
     yield from _wait_for_rest(now)
+    if may_have_strays:
+        yield from _sleep(now, now().policy.strays_reported_within_s)
     yield from commit(_save_counts)
     yield from _save_registers(now)
     return _unsaved(now())
+
+
+def _has_unopened_port(situation: Situation) -> bool:
+    """Say whether a rack may be keeping packets for a port. With no routes to close, it is not waited for."""
+    state = situation.state
+    for deployment in state.deployments.values():
+        serving, current = state.release(deployment.serving), state.current(deployment.id)
+        for port in serving.chain.service.host_ports if serving else ():
+            progress = situation.progress(port.endpoint, current) if current else None
+            if situation.up(port.endpoint) and (progress is None or progress.phase < Phase.AWAKE):
+                return True
+    return False
 
 
 def _wait_for_rest(now: Callable[[], Situation]) -> Procedure[None]:
@@ -192,11 +207,11 @@ def _save_counts(given: Situation) -> State:
     state = situation.state
     for node, report in situation.observed.reports.items():
         accounts.absorb(state, node, report, situation.observed.before_restart.get(node), situation.now_s)
+        accounts.note_strays(state, node, report)
     losses.date_reports(situation, given.state, situation.observed.reports)
     if accounts.have_tallies_moved(given.state, state):
-        situation.record(
-            "stopped", "The final counts are saved."
-        )  # Counts alone might not be stored at once.
+        # Without an event, counts alone might not be stored at once.
+        situation.record("stopped", "The final counts are saved.")
     for deployment in list(state.deployments.values()):
         generations.advance(situation, deployment)
     return state

@@ -136,6 +136,7 @@ class Device:
             once_admitted=self.node.once_admitted(),
             probed=self.node.probed(),
             has_left=self.node.has_left,
+            strays=self.node.strays(),
         )
 
     def _progress(self) -> dict[int, Progress]:

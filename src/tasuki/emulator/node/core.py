@@ -291,6 +291,9 @@ class Node:
     def probed(self) -> dict[str, bool]:
         return self._machine.probed()
 
+    def strays(self) -> dict[int, int]:
+        return self._machine.strays()
+
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return self._machine.once_admitted()
 
@@ -300,10 +303,14 @@ class Node:
             return self._read_counts()
 
     def count_drops(self) -> int:
-        """Returns how many packets it has dropped in all. Unlike `counts`, this asks for no `on_traffic`."""
+        """Returns how many packets it has dropped in all, or has found no port for.
+
+        Unlike `counts`, this asks for no `on_traffic`.
+        """
         with self.exclusive():
             rows = self._read_counts().values()
-        return sum(packets for row in rows for reason, packets in row.items() if reason not in NOT_DROPS)
+        drops = sum(packets for row in rows for reason, packets in row.items() if reason not in NOT_DROPS)
+        return drops + self._machine.stray_arrivals
 
     def open_segments(self) -> set[str]:
         """The segments that an entry which has not closed can run."""

@@ -450,6 +450,13 @@ class NodeMachine:
         self._traffic.uncounted = False
         return {deployment: dict(counts) for deployment, counts in self._traffic.counts.items()}
 
+    def strays(self) -> dict[int, int]:
+        return self._traffic.strays.uncounted()
+
+    @property
+    def stray_arrivals(self) -> int:
+        return self._traffic.strays.arrivals
+
     def count_outside(self, deployment: str, reason: str, packets: int) -> None:
         """For drops before a packet has entered a generation, or after it has left."""
         self._traffic.counts[deployment][reason] += packets

@@ -10,6 +10,7 @@ Time is counted in the node's retries, so a pause ages nothing.
 from collections import Counter, deque
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from itertools import chain
 
 from tasuki.forwarding.packets import STRAY_OVERHEAD_BYTES, record, split_records
 
@@ -17,6 +18,7 @@ MOST_STRAY_BYTES = 16 << 20
 UNANNOUNCED_RETRIES = 10
 ANNOUNCED_RETRIES = 100
 _MOST_REMEMBERED_VNIS = 1024
+_OTHER_VNIS = -1
 
 
 @dataclass(slots=True)
@@ -42,6 +44,7 @@ class Strays:
         # By VNI, those that found no room and are yet to be counted. None stands for too many VNIs.
         self._overflow: Counter[int | None] = Counter()
         self._retries = 0
+        self.arrivals = 0
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
         self.ports = ports
@@ -62,6 +65,7 @@ class Strays:
     def put(self, records: bytes) -> None:
         for mark, datagram in split_records(records):
             vni = int.from_bytes(datagram[4:7], "big")
+            self.arrivals += 1
             if self.room_bytes <= 0:
                 is_remembered = vni in self._overflow or len(self._overflow) < _MOST_REMEMBERED_VNIS
                 self._overflow[vni if is_remembered else None] += 1
@@ -74,6 +78,17 @@ class Strays:
             lot.packets += 1
             lot.size_bytes += size_bytes
             self.room_bytes -= size_bytes
+
+    def uncounted(self) -> dict[int, int]:
+        """Returns how many packets each VNI has here. Those of too many VNIs are under one that no port has."""
+        packets: Counter[int] = Counter()
+        kept = ((vni, sum(lot.packets for lot in lots)) for vni, lots in self.lots.items())
+        for vni, count in chain(kept, self._overflow.items()):
+            if vni is None or (vni not in packets and len(packets) >= _MOST_REMEMBERED_VNIS):
+                packets[_OTHER_VNIS] += count
+            else:
+                packets[vni] += count
+        return dict(packets)
 
     def take(self, vni: int) -> deque[Lot]:
         lots = self.lots.pop(vni, deque())

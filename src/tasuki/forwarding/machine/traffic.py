@@ -468,6 +468,7 @@ class Traffic:
                 continue
             if outlet == STRAYS_OUTLET:
                 self.strays.put(records)
+                self.uncounted = True
                 self.loop.keep_strays(self.strays.wanted_bytes)
                 continue
             if outlet in (MAY_GROW_OUTLET, GROWN_OUTLET):
