@@ -1,23 +1,30 @@
 """A planned stop loses no counter and no register, and invents no loss."""
 
 import asyncio
+import os
 import signal
 import socket
 import subprocess
 import sys
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import httpx
 
 from tasuki.client import Client
-from tasuki.cluster import RunningCluster
+from tasuki.cluster import RunningCluster, StateFolder
+from tasuki.cluster.requests import Upgrade, ask
 from tasuki.cluster.service import ask_for_a_stop
 from tasuki.fabric import dump_fabric
+from tasuki.software import THIS_SOFTWARE
 from tests.cluster.test_old_state import FRAME, mark_of
 from tests.support.cluster import FABRIC, RACKS, Rig, body, running_rig
 from tests.support.waiting import eventually
+
+TASUKI = [sys.executable, "-m", "tasuki"]
 
 
 def held_by(rig, name):
@@ -131,13 +138,26 @@ async def test_a_stop_is_waited_for_as_long_as_its_leader_works_at_it():
         return httpx.Response(200)
 
     async with httpx.AsyncClient(transport=httpx.MockTransport(leader)) as client:
-        assert await ask_for_a_stop(client, ["http://leader"], patience_s=10) is None
+        assert await ask_for_a_stop(client, ["http://leader"], lambda: "token", patience_s=10) is None
 
 
-def test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop(tmp_path):
-    (fabric := tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
-    tasuki, state = [sys.executable, "-m", "tasuki"], tmp_path / "state"
-    with subprocess.Popen([*tasuki, "up", fabric, "--state", state]) as supervisor:
+async def test_a_stop_goes_on_with_the_token_that_a_rotation_brings_meanwhile():
+    tokens = ["old"]
+
+    def leader(request):
+        tokens.append("new")
+        return httpx.Response(204 if request.headers["Authorization"] == "Bearer new" else 401)
+
+    async with httpx.AsyncClient(transport=httpx.MockTransport(leader)) as client:
+        assert await ask_for_a_stop(client, ["http://leader"], lambda: tokens[-1], patience_s=10) is None
+
+
+@contextmanager
+def with_a_written_register(folder: Path) -> Iterator[tuple[subprocess.Popen, Rig]]:
+    """Run `tasuki up` with one orchestrator, and end it by a signal."""
+    (fabric := folder / "fabric.json").write_bytes(dump_fabric(FABRIC))
+    state = folder / "state"
+    with subprocess.Popen([*TASUKI, "up", fabric, "--state", state]) as supervisor:
         try:
             eventually((state / "cluster.json").exists)
             with Client.from_state(state) as client:
@@ -145,9 +165,44 @@ def test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop(tmp_path)
                 rig.deploy("app", 100)
                 rig.send(100, FRAME)
                 eventually(lambda: client.registers("app")[0].cells)
-            subprocess.run([*tasuki, "upgrade", "--no-wait", "--state", state], check=True)
+                yield supervisor, rig
         finally:
             supervisor.terminate()
+
+
+def test_a_signal_while_the_only_orchestrator_restarts_makes_a_planned_stop(tmp_path):
+    def orchestrator():
+        return next(each for each in state.read_info().processes if each.name == "orchestrator-0")
+
+    state, killed = StateFolder(tmp_path / "state"), set()
+    with with_a_written_register(tmp_path) as (supervisor, _):
+        for _ in range(6):  # Each time it is started again later, and at last after over a second.
+            eventually(lambda: orchestrator().running and orchestrator().pid not in killed)
+            killed.add(pid := orchestrator().pid)
+            os.kill(pid, signal.SIGKILL)
+        eventually(lambda: not orchestrator().running or orchestrator().pid not in killed)
+    assert supervisor.returncode == 0
+    with running_rig(state.path) as rig:
+        assert held_by(rig, "app")[:2] == (1, {3: 7})
+
+
+def test_a_stop_with_every_orchestrator_kept_down_says_that_nothing_is_saved(tmp_path):
+    with with_a_written_register(tmp_path) as (supervisor, rig):
+        rig.cluster.stop("orchestrator-0")
+    assert supervisor.returncode == 1
+
+
+def test_a_request_waits_while_the_supervisor_becomes_another_version(tmp_path):
+    with with_a_written_register(tmp_path) as (_, rig):
+        rig.cluster.stop(RACKS[0])
+        ask(StateFolder(tmp_path / "state"), Upgrade(THIS_SOFTWARE, sys.executable))
+        rig.cluster.start(RACKS[0])
+
+
+def test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop(tmp_path):
+    state = tmp_path / "state"
+    with with_a_written_register(tmp_path) as (supervisor, _):
+        subprocess.run([*TASUKI, "upgrade", "--no-wait", "--state", state], check=True)
     assert supervisor.returncode == 0
     with running_rig(state) as rig:
         assert held_by(rig, "app")[:2] == (1, {3: 7})

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
-from tasuki.rollout import AdminState, CallJob, RouteBatch, intent
+from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent
 from tasuki.rollout.hardware import changes, trial
 from tasuki.rollout.hardware.records import RESTART, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
@@ -148,6 +148,26 @@ def test_an_upgrade_moves_an_only_copy_and_loses_nothing():
     cluster.until(lambda: cluster.inherited.isdisjoint(p.boot for p in cluster.wiring.processes.values()))
     cluster.expect_nothing_lost()
     assert not cluster.leader.state.maintenance
+
+
+def test_an_upgrade_ends_no_switch_whose_cells_their_next_holder_has_not_confirmed():
+    cluster = Refit(small_clos(pods=3))
+    cluster.deploy("a", "X")
+    cluster.wait(1)
+    owner, standby = cluster.leader.state.current("a").routing.holders["a:r0"]
+    first, spare = (cluster.wiring.processes[name] for name in (owner, standby))
+    cluster.inherited = {spare.boot}
+    cluster.until(lambda: cluster.wiring.processes.get(standby, spare) is not spare)
+    cluster.inherited = {first.boot}  # It drains before the standby is in any route again.
+    cluster.until(lambda: custody.is_keeper(cluster.situation, owner))
+    cluster.wiring.processes[standby].paused = True
+    for _ in range(round(1 / cluster.tick_s)):
+        cluster.tick(lambda: None)
+        is_ended = cluster.leader.state.node(owner).ended_boot == first.boot
+        assert not (is_ended and custody.is_keeper(cluster.situation, owner))
+    assert cluster.wiring.processes[owner] is first
+    cluster.wiring.processes[standby].paused = False
+    cluster.until(lambda: cluster.wiring.processes.get(owner, first) is not first)
 
 
 def test_undoing_a_shrink_before_any_restart_gives_no_switch_the_small_model(cluster):

@@ -2,13 +2,18 @@
 
 import os
 import socket
+import time
+from contextlib import suppress
 
 import msgspec
 
 from tasuki.cluster.state import StateFolder
-from tasuki.errors import ForbiddenError, NotFoundError, TasukiError
+from tasuki.errors import ForbiddenError, NotFoundError, TasukiError, UnavailableError
 from tasuki.software import Software
 from tasuki.wire.peers import origin_of
+
+_TAKES_OVER_WITHIN_S = 60.0
+_POLL_S = 0.05
 
 
 class StartProcess(msgspec.Struct, frozen=True, tag=True):
@@ -46,6 +51,28 @@ class Reply(msgspec.Struct, frozen=True):
 
 def ask(state: StateFolder, request: Request) -> None:
     """Returns once it is done, and `cluster.json` shows it."""
+    while True:
+        was_upgrading = _is_becoming_another_version(state)
+        try:
+            answer = _exchange(state, request)
+            break
+        except (NotFoundError, UnavailableError):
+            if not (was_upgrading or _is_becoming_another_version(state)):
+                raise
+        time.sleep(_POLL_S)
+    if error := msgspec.json.decode(answer, type=Reply).error:
+        raise TasukiError(error)
+
+
+def _is_becoming_another_version(state: StateFolder) -> bool:
+    """Meanwhile a supervisor does not listen, and it drops the requests that it has not begun."""
+    try:
+        return abs(time.time() - state.inheritance_file.stat().st_mtime) < _TAKES_OVER_WITHIN_S
+    except OSError:
+        return False
+
+
+def _exchange(state: StateFolder, request: Request) -> bytes:
     with socket.socket(socket.AF_UNIX) as connection:
         try:
             with state.socket_path() as path:
@@ -56,11 +83,9 @@ def ask(state: StateFolder, request: Request) -> None:
             ) from None
         if origin_of(connection) not in (os.geteuid(), state.path.stat().st_uid):
             raise ForbiddenError(f"Another user listens in {state.path}, and is sent nothing.")
-        connection.sendall(msgspec.json.encode(request))
-        connection.shutdown(socket.SHUT_WR)
-        with connection.makefile("rb") as stream:
-            answer = stream.read()
-    if not answer:
-        raise TasukiError("The cluster stopped before it answered.")
-    if error := msgspec.json.decode(answer, type=Reply).error:
-        raise TasukiError(error)
+        with suppress(ConnectionError), connection.makefile("rb") as stream:
+            connection.sendall(msgspec.json.encode(request))
+            connection.shutdown(socket.SHUT_WR)
+            if answer := stream.read():
+                return answer
+    raise UnavailableError("The cluster stopped before it answered.")

@@ -46,6 +46,7 @@ _PLANNED_STOP_S = 15.0
 """A planned stop is given up after this long with no leader at work on it. That is enough to elect one."""
 _ASK_IF_LEADING_EVERY_S = 1.0
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_NO_ORCHESTRATOR = "Every orchestrator is kept down, so none could save the registers and the latest counts."
 _CUT_SHORT = "The planned stop was cut short. Registers that it had not saved are lost, and so reported."
 
 log = structlog.get_logger()
@@ -110,6 +111,7 @@ class Service:
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
+            self._state.inheritance_file.unlink(missing_ok=True)  # Requests have waited for this.
             new_client = partial(http_client, state=self._state)
             agent = Agent(self._machine, self._state, self._supervisor, new_client, self._take_port)
             tasks.create_task(agent.run(is_checked=is_checked))
@@ -120,10 +122,23 @@ class Service:
             self._is_ready = True
             tasks.create_task(self._trim_logs())
             await self._told_to_stop.wait()
-            if len(blueprint.machines) == 1 and self._supervisor.runs(Role.ORCHESTRATOR):
+            if len(blueprint.machines) == 1:
                 self._unsaved = _CUT_SHORT
-                self._unsaved = await _save_what_switches_hold(self._supervisor.blueprint, self._state)
+                self._unsaved = await self._save_what_switches_hold()
             raise asyncio.CancelledError  # This ends every task and process, as a second signal does.
+
+    async def _save_what_switches_hold(self) -> str | None:
+        """Say what could not be saved. A rotation may end meanwhile, and the operator's token with it."""
+        supervisor = self._supervisor
+        if not supervisor.keeps_running(Role.ORCHESTRATOR):
+            return _NO_ORCHESTRATOR
+        async with http_client(supervisor.blueprint, self._state) as client:
+            return await ask_for_a_stop(
+                client,
+                supervisor.blueprint.api_urls(),
+                lambda: supervisor.blueprint.operator_token,
+                patience_s=_PLANNED_STOP_S,
+            )
 
     def _directory(self) -> Directory:
         """Returns that of the present blueprint, which changes as the fabric does."""
@@ -270,13 +285,9 @@ def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[s
     return {name: Member(name, blueprint, state) for name in names}
 
 
-async def _save_what_switches_hold(blueprint: Blueprint, state: StateFolder) -> str | None:
-    async with http_client(blueprint, state) as client:
-        client.headers["Authorization"] = f"Bearer {blueprint.operator_token}"
-        return await ask_for_a_stop(client, blueprint.api_urls(), patience_s=_PLANNED_STOP_S)
-
-
-async def ask_for_a_stop(client: httpx.AsyncClient, urls: Iterable[str], *, patience_s: float) -> str | None:
+async def ask_for_a_stop(
+    client: httpx.AsyncClient, urls: Iterable[str], token: Callable[[], str], *, patience_s: float
+) -> str | None:
     """Ask the leader for a planned stop, and wait for as long as one works at it. Say what it did not save.
 
     After `patience_s` with no leader, the stop is as a crash of every switch.
@@ -284,6 +295,7 @@ async def ask_for_a_stop(client: httpx.AsyncClient, urls: Iterable[str], *, pati
     with suppress(TimeoutError):
         async with asyncio.timeout(patience_s) as patience:
             for url in itertools.cycle(urls):
+                client.headers["Authorization"] = f"Bearer {token()}"
                 stop = asyncio.create_task(client.post(f"{url}/v1/cluster/stop", timeout=None))
                 try:
                     while not (await asyncio.wait([stop], timeout=_ASK_IF_LEADING_EVERY_S))[0]:

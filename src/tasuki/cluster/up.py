@@ -72,7 +72,6 @@ def up_again(state: StateFolder, conduct: Conduct) -> None:
     """Carry on where an earlier version of this very process left off (see `upgrade`)."""
     with state.held(is_running=True), closing(PortClaims()) as ports:
         inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=Inheritance)
-        state.inheritance_file.unlink()
         blueprint, machine = Blueprint.read(state.blueprint_file), inheritance.machine
         is_alone = list(blueprint.machines) == [LOCAL_MACHINE] and not blueprint.authority
         for process in blueprint.processes.values() if is_alone else ():

@@ -23,7 +23,8 @@ from tasuki.rollout import AdminState, Situation, State
 from tasuki.store import Store
 
 LOOK_EVERY_S = 1.0
-ANSWER_WITHIN_S = 3.0
+ANSWER_WITHIN_S = 2.0
+_ON_TIME_WITHIN_S = 0.25
 RESTART_TAKES_S = 10.0
 _MOST_NAMED = 4
 
@@ -31,7 +32,10 @@ Parts = Mapping[str, api.Role]
 
 
 class Health:
-    """One leader's view. A part has failed once it was down at two looks in a row."""
+    """One leader's view. A part has failed once it was down at two looks in a row.
+
+    One look is enough for a part that lets it time out, unless the leader itself was held up meanwhile.
+    """
 
     def __init__(self, leader: Leader, store: Store, settings: OrchestratorSettings) -> None:
         self.failures: dict[str, api.Failure] = {}
@@ -46,10 +50,14 @@ class Health:
         async with httpx.AsyncClient(verify=verify, trust_env=False, timeout=ANSWER_WITHIN_S) as client:
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
+                began_s = time.monotonic()
                 down = await self._look(client)
-                failed = {
-                    name: role for name, role in down.items() if name in earlier or name in self.failures
-                }
+                has_timed_out = abs(time.monotonic() - began_s - ANSWER_WITHIN_S) < _ON_TIME_WITHIN_S
+                failed = {}
+                for name, role in down.items():
+                    is_silent = has_timed_out and role in ("store", "orchestrator")
+                    if is_silent or name in earlier or name in self.failures:
+                        failed[name] = role
                 await self._note(failed)
                 earlier = down
 

@@ -213,9 +213,13 @@ class Supervisor:
         child = self._nodes.get(device_id)
         return child.pid if child and child.running else None
 
-    def runs(self, role: Role) -> bool:
-        """Say whether any process of this role is alive here."""
-        return any(child.running and self._share[name].role is role for name, child in self._latest.items())
+    def keeps_running(self, role: Role) -> bool:
+        """Say whether any process of this role is alive here, or is about to be started again."""
+        for name, child in self._latest.items():
+            is_due_back = self._turns[name].locked() or (self._restart and name not in self._stopped)
+            if self._share[name].role is role and (child.running or is_due_back):
+                return True
+        return False
 
     def announce(self) -> None:
         """Write `cluster.json`, now and after every change."""

@@ -80,7 +80,7 @@ class Strays:
             self.room_bytes -= size_bytes
 
     def uncounted(self) -> dict[int, int]:
-        """Returns how many packets each VNI has here. Those of too many VNIs are under one that no port has."""
+        """Returns how many packets each VNI has here. Those of too many VNIs go under one that is none."""
         packets: Counter[int] = Counter()
         kept = ((vni, sum(lot.packets for lot in lots)) for vni, lots in self.lots.items())
         for vni, count in chain(kept, self._overflow.items()):

@@ -11,7 +11,7 @@ move. One that flows cannot do without, such as a rack's only switch, waits for 
 from dataclasses import replace
 
 from tasuki.forwarding import Phase
-from tasuki.rollout import intent
+from tasuki.rollout import custody, intent
 from tasuki.rollout.hardware.records import RESTART, Machine, Step
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.situation import Situation
@@ -49,7 +49,13 @@ def advance(situation: Situation) -> None:
 
 
 def _is_in_use(situation: Situation, switch: str) -> bool:
-    """A generation that needed it only to hand registers over is done with it once it has closed there."""
+    """A generation that needed it only to hand registers over is done with it once it has closed there.
+
+    It stays until newer holders have confirmed its cells, and until it has reported its final counts.
+    """
+    is_counting = situation.up(switch) and situation.observed.reports[switch].counting
+    if is_counting or custody.is_keeper(situation, switch):
+        return True
     for generation in situation.state.generations.values():
         if generation.stage is not Stage.CLOSED and switch in generation.routing.entries:
             is_passing = generation.stage is Stage.COMMITTED and switch not in generation.routing.lasting
