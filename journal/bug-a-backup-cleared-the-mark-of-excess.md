@@ -9,3 +9,5 @@
 **Test.** `test_excess_keeps_its_mark_on_a_backup` in `tests/forwarding/test_outbox.py`.
 
 **Cost.** Buffered excess that is let go in a burst can now be dropped as `over_demand`.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -10,3 +10,5 @@ primary got no packet-in and could not set the pipeline.
 **Test.** `tests/p4runtime/test_arbitration.py`, `test_a_backup_cannot_take_rights_from_a_primary_that_named_no_role`.
 
 **Cost.** None.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -10,3 +10,5 @@ these facts. The second request brought back the same facts.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of rollouts in 0.3.0.

@@ -10,3 +10,5 @@ accepted. The version went live without the row, and reading the entries failed.
 **Test.** `tests/control/test_submitting.py`, `test_a_write_must_fit_an_edit_whose_caller_has_given_up`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@ tenth slower. A new leader restarts the stored timers that lie in its future.
 **Test.** `tests/rollout/test_time.py`.
 
 **Cost.** After a step back, the times of events are ahead of the time of day until the two meet or the term ends.
+
+**Found by.** The independent review of rollouts in 0.3.0.

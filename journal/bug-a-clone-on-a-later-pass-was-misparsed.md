@@ -10,3 +10,5 @@
 **Test.** `test_a_clone_that_simple_switch_would_parse_otherwise_is_refused_and_not_misparsed`, and one that is expected to fail.
 
 **Cost.** Such programs were accepted before.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

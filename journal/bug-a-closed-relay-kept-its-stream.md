@@ -10,3 +10,5 @@ connection. The relay took that for a change of leader, and joined again for a c
 **Test.** `tests/wire/test_relay.py`, and the demo's.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -11,3 +11,5 @@ it. It goes home once its home reaches it again.
 **Test.** `tests/control/domain/test_offers.py`.
 
 **Cost.** Two new messages between leader and controller, and two dials a second for each silent node.
+
+**Found by.** The independent review of partitions in 0.3.0.

@@ -10,3 +10,5 @@ cells that a deployment sets in counters which no table uses, since only the lea
 **Test.** `tests/p4runtime/test_costly_requests.py`.
 
 **Cost.** A batch may set 262,144 cells of counters. Unused counters may have 65,536 set.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -10,3 +10,5 @@ counted.
 **Test.** `tests/rollout/test_route_entries.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of rollouts in 0.3.0.

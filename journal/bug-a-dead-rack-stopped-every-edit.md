@@ -9,3 +9,5 @@ even for a version without that port.
 death](bug-a-reset-was-taken-for-death.md).
 
 **Test.** `test_an_edit_goes_live_while_a_rack_is_dead` in `tests/rollout/test_partitions.py`.
+
+**Found by.** The independent review of forwarding in 0.3.0.

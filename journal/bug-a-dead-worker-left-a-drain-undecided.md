@@ -10,3 +10,5 @@ draft was thrown away. A step that was dropped for a repair did the same.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of rollouts in 0.3.0.

@@ -14,3 +14,5 @@ than the old one.
 **Cost.** One more split before such a move or edit is given up.
 
 The program that first showed this adds more bytes once it is split, so its drain is still blocked, and rightly so.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -11,3 +11,5 @@ request ended no packet arrived, and the second was `ready`.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** Such a drain is now blocked. It takes one more rehearsal while a drain with leave is in force.
+
+**Found by.** The independent review of rollouts in 0.3.0.

@@ -13,3 +13,5 @@ So are drained or retired links, and retired switches.
 
 **Cost.** To drain or retire the switches of a machine that has lost power along with a rack, the operator must allow drops for
 them.
+
+**Found by.** The independent review of partitions in 0.3.0.

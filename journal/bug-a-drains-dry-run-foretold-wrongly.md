@@ -10,3 +10,5 @@ does.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** A dry run takes as long as placing and rehearsing its moves.
+
+**Found by.** The independent review of rollouts in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `tests/control/test_submitting.py`, `test_a_dry_run_refuses_no_write`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@ the trial and its own write. The version then only names the meter or the digest
 **Test.** `tests/p4runtime/test_truthfulness.py`, `test_an_atomic_batch_that_fails_makes_no_version`.
 
 **Cost.** Such a batch is judged twice.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -10,3 +10,5 @@ it named. A flood would fill that socket, and its backlog would be blamed on the
 **Test.** `test_a_forbidden_sender_takes_no_room_in_a_tenants_socket` in `tests/emulator/node/test_hosts.py`.
 
 **Cost.** The rules are evaluated twice for each datagram. Rules too long for one kernel program are left to the filters.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -11,3 +11,5 @@ a tenant fill. A feed that failed for some other reason would still keep its gen
 **Test.** `tests/writes/test_large_groups.py`.
 
 **Cost.** That of [groups-filled-a-switch](bug-groups-filled-a-switch.md).
+
+**Found by.** The independent review of security in 0.3.0.

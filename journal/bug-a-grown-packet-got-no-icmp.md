@@ -11,3 +11,5 @@
 
 **Cost.** A copy of each such frame, and up to 12 MB for a port.
 A report that comes 8,192 large frames late finds nothing.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

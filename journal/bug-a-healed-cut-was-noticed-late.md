@@ -12,3 +12,5 @@ gets no such patience (`tasuki/tcp.py`).
 **Test.** `tests/wire/test_tcp.py`, which tests those parts, and no whole cluster.
 
 **Cost.** Four SYNs a second for each dial into a cut.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

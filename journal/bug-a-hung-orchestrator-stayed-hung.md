@@ -10,3 +10,5 @@ processor time or 60 naps of a thread. One that is paused or starved lives.
 **Test.** `tests/control/test_hangs.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -12,3 +12,5 @@ dropped once it has kept requests waiting for 5 s. The next step gets twice as l
 **Test.** `tests/control/test_workers.py` and `tests/rollout/test_time.py`.
 
 **Cost.** A step of more than 5 s may be made twice. Each hung worker still fails one job.
+
+**Found by.** The independent review of rollouts in 0.3.0.

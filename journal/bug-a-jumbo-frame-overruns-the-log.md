@@ -10,3 +10,5 @@ such a frame in.
 **Test.** `test_a_jumbo_frame_whose_loop_overwrites_more_than_the_log_holds_is_delivered`, which is expected to fail.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

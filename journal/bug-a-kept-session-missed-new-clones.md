@@ -11,3 +11,5 @@ later write in both too, whichever the program has, so it fits all versions that
 **Test.** `tests/p4runtime/test_keeping.py`, `test_a_session_reaches_each_pipeline_that_clones_as_edits_change_those`.
 
 **Cost.** A session takes two rows in the log.
+
+**Found by.** The independent review of writes in 0.3.0.

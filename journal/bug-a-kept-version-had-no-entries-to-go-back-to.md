@@ -14,3 +14,5 @@ entries if they fit, and otherwise takes its file's.
 
 **Cost.** Each version that keeps entries stores the written ones as a blob, shared between versions with no write in
 between. See the changelog for the time that takes.
+
+**Found by.** The independent review of the promises in 0.3.0.

@@ -11,3 +11,5 @@ which applies it only once it is whole.
 **Test.** `tests/writes/test_pieces.py`, and `tests/p4runtime/test_costly_requests.py`.
 
 **Cost.** `Feed` and `Fed` have new fields.
+
+**Found by.** The independent review of writes in 0.3.0.

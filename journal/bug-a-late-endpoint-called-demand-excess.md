@@ -10,3 +10,5 @@ future or before the last.
 **Test.** `test_an_endpoint_that_runs_late_does_not_take_traffic_within_demand_for_excess` in `tests/emulator/node/test_overload.py`.
 
 **Cost.** A timestamp for each datagram or train.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -11,3 +11,5 @@ over time, and a burst of copies needs a burst of packets.
 **Test.** `test_copies_within_fan_out_are_not_excess_when_a_late_switch_catches_up` in `tests/emulator/engine/test_copies.py`.
 
 **Cost.** After a lull, a tenant has up to twice its `fan_out` unmarked for as long as the lull lasted, and ten minutes at most.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

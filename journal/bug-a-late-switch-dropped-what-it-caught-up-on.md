@@ -13,3 +13,5 @@ a standing queue to 1 MB has gone, since other deployments' messages no longer w
 `tests/emulator/node/test_backlog.py`.
 
 **Cost.** Up to 256 MB for a link, and delay where there was loss.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

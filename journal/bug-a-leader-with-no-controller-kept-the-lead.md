@@ -10,3 +10,5 @@ takes over 2 s later. Simply resigning would have passed the lead round for as l
 **Test.** `test_a_leader_that_asks_for_relief_is_replaced_only_by_one_that_can_do_better` in `tests/store/test_term.py`.
 
 **Cost.** One more field in the head.
+
+**Found by.** The independent review of partitions in 0.3.0.

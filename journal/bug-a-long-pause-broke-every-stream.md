@@ -10,3 +10,5 @@ document.
 **Test.** `tests/p4runtime/test_keeping.py`, `test_a_stream_outlasts_more_versions_during_a_pause_than_are_kept`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `test_packets_wait_for_silent_switches_however_long_the_silence` in `tests/rollout/test_partitions.py`.
 
 **Cost.** While traffic is sent towards silent switches, the leader saves a sweep every 1.5 s, however long that lasts.
+
+**Found by.** The independent review of forwarding in 0.3.0.

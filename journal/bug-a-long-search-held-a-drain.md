@@ -12,3 +12,5 @@ the drain is granted if it succeeds. A new leader searches once more.
 **Test.** `tests/rollout/test_splitting_again.py`.
 
 **Cost.** Such a drain may show `blocked` before it is `ready`, or be granted while the deployment is short of a copy.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

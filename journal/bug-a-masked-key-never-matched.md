@@ -11,3 +11,5 @@ that brings its own entries.
 **Test.** `tests/p4runtime/test_truthfulness.py`, `test_the_bits_that_a_keys_mask_hides_do_not_count`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -15,3 +15,5 @@ is not lowered instead, since it would leave clones out to meet it.
 
 **Cost.** Such a drain is now blocked, and such a deployment stays short of the copies that a crash took, until its
 tenant applies it again or the switch returns.
+
+**Found by.** The independent review of the promises in 0.3.0.

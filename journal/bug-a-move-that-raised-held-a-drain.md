@@ -11,3 +11,5 @@ tried again every 5 s.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -9,3 +9,5 @@
 **Test.** `test_a_segment_clears_a_header_that_it_may_read_while_it_is_absent`, and its twin on `simple_switch`.
 
 **Cost.** Two parser steps for each such header.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

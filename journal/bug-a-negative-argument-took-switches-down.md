@@ -10,3 +10,5 @@
 **Test.** `tests/split/test_written_segments.py`, `tests/control/test_builds.py`. The fuzzers now draw negative defaults.
 
 **Cost.** An edit loads its changed banks in the orchestrator too.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -10,3 +10,5 @@ came, though their switches had long been back. A scenario built from that guess
 **Test.** `test_a_new_leader_passes_on_no_sweep_that_the_last_had_ordered` in `tests/rollout/test_partitions.py`.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

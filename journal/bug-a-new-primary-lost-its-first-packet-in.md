@@ -9,3 +9,5 @@
 **Test.** `tests/emulator/node/test_cpu_ports.py`, `test_a_fetch_that_was_waiting_leaves_a_packet_for_the_next`.
 
 **Cost.** The first packet-in after a lull takes one more round trip between the leader and the endpoint.
+
+**Found by.** The independent review of writes in 0.3.0.

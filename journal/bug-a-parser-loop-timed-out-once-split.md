@@ -10,3 +10,5 @@ plain split is. That one adds a start state, so it reaches the limit of 16,384 s
 **Test.** `test_a_loop_of_many_rounds_does_not_time_out_once_it_is_split`.
 
 **Cost.** Loops with very short rounds get the plain split, and carry more bytes.
+
+**Found by.** The independent review of the splitter in 0.3.0.

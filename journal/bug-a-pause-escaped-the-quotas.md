@@ -12,3 +12,5 @@ pairs of ports.
 
 **Cost.** A version that fits only once the tenant's other rollouts have ended gets 503 until they have. The commands
 try again by themselves.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -12,3 +12,5 @@ log. If two that 0.3.0 acknowledged do, the delete is refused.
 `test_a_delete_during_a_pause_leaves_the_const_entries_of_the_version_that_serves`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

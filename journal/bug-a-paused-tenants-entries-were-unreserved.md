@@ -10,3 +10,5 @@ still used, and its edit never went live.
 **Test.** `tests/rollout/test_route_entries.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of rollouts in 0.3.0.

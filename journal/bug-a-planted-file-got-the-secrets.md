@@ -12,3 +12,5 @@ its group's right to write too.
 **Test.** `tests/cluster/test_impostors.py`.
 
 **Cost.** Root can no longer run a cluster in another user's folder.
+
+**Found by.** The independent review of security in 0.3.0.

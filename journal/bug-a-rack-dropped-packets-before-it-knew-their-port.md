@@ -17,3 +17,5 @@ socket when the port got its own. That socket is now emptied at that moment, and
 
 **Cost.** Up to 16 MB on an endpoint. `unknown_vni` is counted 2 s later, and a packet sent up to 2 s before its port opens is now
 delivered.
+
+**Found by.** The independent review of forwarding in 0.3.0.

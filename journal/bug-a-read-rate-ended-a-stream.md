@@ -10,3 +10,5 @@ that ends the stream.
 **Test.** `tests/control/test_submitting.py`, `test_a_streams_watchers_read_on_while_the_tenant_is_over_its_read_rate`.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

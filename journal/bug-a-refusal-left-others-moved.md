@@ -11,3 +11,5 @@ been made, the answer is 503 and no refusal.
 **Test.** `tests/rollout/test_making_room.py`.
 
 **Cost.** An edit that needs the held room waits for the plan to end.
+
+**Found by.** The independent review of rollouts in 0.3.0.

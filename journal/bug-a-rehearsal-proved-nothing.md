@@ -25,3 +25,5 @@ copy whose switch is still draining. The store has two more tables, which are em
 On the planted Clos and WAN of `benchmarks.control.churn`, eight drains at rest had the same verdicts before and after.
 In two noisy runs of three edits a second on the Clos, the median answer took 0.1 and 0.8 s before, and 0.2 and 2.0 s
 after. The median edit was live in 4.5 and 4.2 s before, and in 3.5 and 3.9 s after.
+
+**Found by.** The independent review of rollouts in 0.3.0.

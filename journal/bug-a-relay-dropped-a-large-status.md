@@ -9,3 +9,5 @@
 **Test.** `tests/p4runtime/test_costly_requests.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -19,3 +19,5 @@ answered. The names would have to be replicated and handed over with the cells, 
 
 **Cost.** One more commit for a keyed Write that changes counters or registers, and for a keyed
 SetForwardingPipelineConfig. `tasuki connect` gives every call a key.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@ between those two commits leaves a count without the racing writes.
 **Test.** `tests/control/test_submitting.py`, `test_a_repeated_edit_says_again_how_many_writes_it_discarded`.
 
 **Cost.** One more commit for a keyed edit that discards racing writes.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

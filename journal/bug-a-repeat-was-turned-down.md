@@ -12,3 +12,5 @@ program before its receipt was sought.
 `test_a_repeated_write_is_known_though_it_no_longer_fits`.
 
 **Cost.** A repeat must have the same bytes. Before, the same rows in other spelling passed too.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -13,3 +13,5 @@ after the last session ended. `live_version` waits while an endpoint may still g
 `test_a_version_is_not_live_while_a_rack_may_give_its_vni_to_the_last_user` in `tests/rollout/test_partitions.py`.
 
 **Cost.** A machine that has lost its supervisor or its power is silent, and never known to be dead.
+
+**Found by.** The independent review of partitions in 0.3.0.

@@ -11,3 +11,5 @@ shrink unless a cell that goes has rates.
 **Test.** `tests/p4runtime/test_keeping.py`, `test_a_meter_keeps_its_cells_rates_as_it_grows_and_shrinks`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `tests/p4runtime/test_truthfulness.py`, `test_a_row_that_is_written_again_unchanged_starts_its_time_again`.
 
 **Cost.** A number in the leader's memory for each such row.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@ priced by its dearest cycle. ONOS's fabric-full fell from 96 million operations 
 **Test.** `test_no_segment_passes_the_limit_on_work`, `test_a_loop_over_longer_headers_is_replayed_within_the_limit_on_work`.
 
 **Cost.** `tasuki place` loads each segment that it writes. Some loops get the plain split.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `test_to_write_a_signed_field_takes_no_stage_that_the_search_has_not_counted`.
 
 **Cost.** None.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -10,3 +10,5 @@ so such a program gets the plain split, which runs its own parser once.
 **Test.** `test_a_loop_that_skips_is_never_replayed_through_one_varbit`, and its twin on `simple_switch`.
 
 **Cost.** Such programs carry more bytes, and a large one may be refused. A plain first cut, followed by compiled ones, would win that back.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -16,3 +16,5 @@ would refuse demands that fit.
 
 **Cost.** Two readings of the clock for each 16 packets. Each slow segment adds up to 25 ms, and one packet's copies, to its
 neighbours' delay. The slow tenant's demand is still accepted, and what its switch cannot run is shed as `fabric_overload`.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -11,3 +11,5 @@ The same batch now adds 22 MB, and succeeds after about 30 s of short steps.
 **Test.** `tests/writes/test_large_groups.py`.
 
 **Cost.** A write may change 256 MiB, and the weights of its one-shot groups may add up to 16,777,216.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -11,3 +11,5 @@ it is applied whole.
 
 **Cost.** Others wait while one register's snapshot crosses: half a second for 1.2 MB at 20 Mbit/s. A standby trails further while
 its link is short.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

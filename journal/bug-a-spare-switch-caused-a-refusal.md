@@ -9,3 +9,5 @@
 **Test.** `test_a_switch_that_only_a_bypass_would_cross_causes_no_refusal`.
 
 **Cost.** Such a hop has no backup.
+
+**Found by.** The independent review of rollouts in 0.3.0.

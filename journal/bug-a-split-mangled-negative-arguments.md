@@ -9,3 +9,5 @@
 **Test.** `test_a_split_keeps_the_sign_of_a_negative_argument`.
 
 **Cost.** None for other programs.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -10,3 +10,5 @@ still polls it with a token, such as Prometheus or an open page, would send that
 close the gap, but every client would then need the authority, and that was not done.
 
 **Test.** `tests/cluster/test_impostors.py`, where it is expected to fail.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -11,3 +11,5 @@ call unless it is its own user's or root's.
 **Test.** `tests/cluster/test_impostors.py`.
 
 **Cost.** Two questions to the kernel for each new connection.
+
+**Found by.** The independent review of security in 0.3.0.

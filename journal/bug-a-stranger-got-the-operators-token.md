@@ -15,3 +15,5 @@ anything (`wire/peers.py`). A challenge was not used, since an impostor could pa
 
 **Cost.** A tenant who is another user of the machine than the cluster's, and has no `--state`, must name that user with
 `--api-user`, unless it is root. Programs other than ours are not protected while the whole cluster is stopped.
+
+**Found by.** The independent review of security in 0.3.0.

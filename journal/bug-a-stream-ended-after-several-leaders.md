@@ -10,3 +10,5 @@ short terms therefore counted as one long failure, although each leader had answ
 **Test.** `tests/p4runtime/test_leader_changes.py`, `test_a_stream_outlasts_any_number_of_leaders_that_each_answer_its_bid`.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

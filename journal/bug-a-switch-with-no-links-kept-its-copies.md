@@ -9,3 +9,5 @@ s, and `lost_copies` was 0.
 lost. Traffic returned after 9 s.
 
 **Test.** `test_copies_move_off_a_switch_that_has_lost_all_its_links` in `tests/rollout/test_dead_links.py`.
+
+**Found by.** The independent review of partitions in 0.3.0.

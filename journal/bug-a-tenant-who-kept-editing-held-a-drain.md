@@ -11,3 +11,5 @@ cancels that move.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** The tenant's next edit waits for that move, which takes about one rollout.
+
+**Found by.** The independent review of rollouts in 0.3.0.

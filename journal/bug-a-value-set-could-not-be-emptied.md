@@ -10,3 +10,5 @@ matched.
 **Test.** `tests/p4runtime/test_keeping.py`, `test_a_value_set_can_be_emptied`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

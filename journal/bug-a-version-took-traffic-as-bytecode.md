@@ -12,3 +12,5 @@ them ready only once its compiler has finished their segments, has failed, or be
 **Test.** `tests/control/domain/test_machine_code.py`.
 
 **Cost.** Such an edit flips later by whatever is left of its compiling. A copy that a drain has just loaded can still take traffic as bytecode.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -14,3 +14,5 @@ edit ends. A version that is only split again keeps the clones that it has, sess
 `test_a_version_that_is_split_again_keeps_its_clones`.
 
 **Cost.** A drain that could only have gone ahead without a program's clones is blocked.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -14,3 +14,5 @@ the greatest growth was not chosen: generated programs have a tunnel that only s
 **Test.** `tests/place/test_growth.py`, whose last test is expected to fail.
 
 **Cost.** The growth is reserved along the whole route, also before the segment that adds it.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

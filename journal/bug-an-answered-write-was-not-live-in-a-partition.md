@@ -13,3 +13,5 @@ and resumed.
 
 **Cost.** That deployment's writes are durable but get 503 until the rack answers or is known to be dead. To drop such packets on
 resuming would avoid that, and was not built.
+
+**Found by.** The independent review of partitions in 0.3.0.

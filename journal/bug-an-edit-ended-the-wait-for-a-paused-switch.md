@@ -8,3 +8,5 @@ the paused one, and dropped packets after it woke.
 **Fix.** A silent switch counts with what it has loaded.
 
 **Test.** `test_packets_wait_for_a_silent_copy_that_an_edit_is_to_evict` in `tests/rollout/test_partitions.py`.
+
+**Found by.** The independent review of partitions in 0.3.0.

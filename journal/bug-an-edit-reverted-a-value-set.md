@@ -12,3 +12,5 @@ inside the turn.
 **Test.** `tests/control/test_submitting.py`, `test_an_edit_keeps_the_value_set_that_the_edit_ahead_of_it_fills`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

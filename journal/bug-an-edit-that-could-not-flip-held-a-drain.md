@@ -12,3 +12,5 @@ itself. If it cannot, the deployment is stuck and the drain is decided without i
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of rollouts in 0.3.0.

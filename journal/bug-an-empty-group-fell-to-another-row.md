@@ -12,3 +12,5 @@ documented.
 `test_the_row_of_an_empty_group_makes_a_miss_and_no_shorter_prefix_wins`.
 
 **Cost.** None.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

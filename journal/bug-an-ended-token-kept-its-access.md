@@ -13,3 +13,5 @@ must.
 **Test.** `tests/p4runtime/test_ended_tokens.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -11,3 +11,5 @@ stored in. If `receivers` has changed meanwhile the answer is 503, and the repea
 **Test.** `tests/p4runtime/test_ended_tokens.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -11,3 +11,5 @@ died by its own watchdog, and the rack's other tenant lost a third of its packet
 **Test.** `test_python_does_nothing_for_each_packet_that_waited_for_a_dead_link` in `tests/forwarding/test_outbox.py`.
 
 **Cost.** One more copy of each packet that has to wait.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `test_a_node_where_packets_may_enter_reports_though_it_is_idle` in `tests/emulator/node/test_reporter.py`.
 
 **Cost.** One small report every 2 s from each such node. The last few seconds of traffic can still be counted.
+
+**Found by.** The independent review of forwarding in 0.3.0.

@@ -12,3 +12,5 @@ invited no longer hold the repair back.
 `tests/rollout/test_dead_links.py`.
 
 **Cost.** Up to two more saves and configs for each silence.
+
+**Found by.** The independent review of forwarding in 0.3.0.

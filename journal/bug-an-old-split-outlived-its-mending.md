@@ -11,3 +11,5 @@ A version that serves behind a pause keeps its split and its warning.
 **Test.** `tests/rollout/test_outdated_splits.py`, `tests/control/test_builds.py`.
 
 **Cost.** After an upgrade every deployment is split once more, and switches whose segments change are reprogrammed.
+
+**Found by.** The independent review of the store in 0.3.0.

@@ -13,3 +13,5 @@ leader, and a frozen leader takes no write.
 **Test.** `tests/p4runtime/test_leader_changes.py`, `test_a_store_that_lacks_only_a_write_freezes_the_leader`.
 
 **Cost.** One small message to each copy of each segment at the start of a term. The first writes wait for the answers.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@ kept the present entries filled that table with the rows of the first version's 
 **Test.** `tests/p4runtime/test_keeping.py`, `test_an_undo_fills_a_table_that_comes_back_as_its_version_had_it`.
 
 **Cost.** Such an undo replays the restored version's log in the leader, and takes a branch if the table has rows.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

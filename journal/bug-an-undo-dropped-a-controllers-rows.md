@@ -11,3 +11,5 @@ entries were replaced.
 **Test.** `tests/p4runtime/test_keeping.py`, `test_an_undo_past_a_controllers_edit_keeps_what_it_wrote`.
 
 **Cost.** None.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@ acknowledged, and are then made to the restored version.
 **Test.** `tests/control/test_submitting.py`, `test_the_first_write_since_an_edit_outlasts_an_undo_that_it_races`.
 
 **Cost.** Writes wait for such an undo to be split and placed. After 30 s they get 503, with nothing written.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -12,3 +12,5 @@ pinned, so the answer is 404.
 `test_an_undo_that_waited_behind_a_deletion_does_not_bring_the_deployment_back`.
 
 **Cost.** None.
+
+**Found by.** The independent review of the promises in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `tests/p4runtime/test_keeping.py`, `test_a_meter_that_has_no_rates_can_be_removed`.
 
 **Cost.** None.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `tests/cluster/test_backups.py`, `test_applying_a_deployment_again_heals_a_blob…`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of the store in 0.3.0.

@@ -15,3 +15,5 @@ At first only the leader repeated a hand-over. The simulator then found two seed
 
 **Cost.** If an old holder crashes in the middle of a hand-over, the packets wait for the leader's next generation. Each generation with registers takes one more
 report from each holder, and one more save.
+
+**Found by.** The independent review of forwarding in 0.3.0.

@@ -13,3 +13,5 @@ no proof: the resumed packets have left that switch, and could still be passed o
 **Test.** `tests/forwarding/test_order.py`.
 
 **Cost.** A port's new packets wait for as long as its backlog takes, and for one flood after a repair that resumes packets.
+
+**Found by.** The independent review of the promises in 0.3.0.

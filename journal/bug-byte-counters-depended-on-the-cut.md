@@ -10,3 +10,5 @@
 **Test.** `test_counters_count_the_packets_own_bytes_wherever_it_is_cut`, `test_a_later_pass_is_counted_without_its_envelope`. Every comparison of a split now includes bytes.
 
 **Cost.** The plain split carries two more bytes up to its last counter.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -12,3 +12,5 @@ room that its groups take.
 **Test.** `tests/writes/test_large_groups.py`, and `tests/writes/test_log.py`.
 
 **Cost.** After a burst of 64 MiB, a tenant may write 8 MiB a second.
+
+**Found by.** The independent review of writes in 0.3.0.

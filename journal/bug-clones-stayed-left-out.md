@@ -9,3 +9,5 @@
 **Test.** `test_what_an_earlier_source_did_without_is_tried_again`, `tests/p4runtime/test_replication.py`.
 
 **Cost.** An edit of a program whose clones do not fit is split up to four times, as its first version was.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -12,3 +12,5 @@ when nothing had failed.
 **Test.** `tests/rollout/test_unheard_copiers.py`.
 
 **Cost.** `switch_failure` is then too high by what left the generation since the copier's last report.
+
+**Found by.** The independent review of forwarding in 0.3.0.

@@ -14,3 +14,5 @@ pause the cell read 200.
 
 **Cost.** Counters are unavailable over P4Runtime while a copy is silent. Putting an overruled cell right may cancel the new entry's first
 counts on that switch, which is reported.
+
+**Found by.** The independent review of forwarding in 0.3.0.

@@ -10,3 +10,5 @@ while it is counting is booked in `losses`, with an event. They are not in the s
 **Test.** `test_what_a_running_copy_has_counted_outlasts_its_crash_and_the_crash_is_reported`, in `tests/p4runtime/test_counters.py`.
 
 **Cost.** The leader reads up to 20,000 cells a second, and commits once for each deployment with counters.
+
+**Found by.** The independent review of forwarding in 0.3.0.

@@ -8,3 +8,5 @@ were stranded, and packets buffered up to 1.1 s after the healing were dropped.
 while routes are on their way. That may be the first. The second may be a sweep that was ordered on half the news.
 
 **Open.** Nothing was tried, and no test shows either yet. A failed dial in the simulator takes 0.9 s, and its controllers return at once.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

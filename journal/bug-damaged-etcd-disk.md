@@ -12,3 +12,5 @@ that cannot be parsed counts as empty.
 **Test.** `tests/cluster/test_store_members.py`, `test_a_member_whose_disk_is_damaged…`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of the store in 0.3.0.

@@ -12,3 +12,5 @@ probes all of its own. Packets that wait for a dead link are swept like those th
 
 **Cost.** The ends of a dead link dial each other for as long as it is dead. Two new messages between nodes, and a new field in
 configs and in reports.
+
+**Found by.** The independent review of forwarding in 0.3.0.

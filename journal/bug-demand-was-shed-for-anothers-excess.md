@@ -11,3 +11,5 @@ on the node have their excess limited.
 `tests/emulator/datapath/test_datapath.py`, and `tests/forwarding/test_deferring.py`.
 
 **Cost.** Excess is dropped sooner while a node catches up.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -16,3 +16,5 @@ their bypasses off a switch where that would not fit. A drain whose detour needs
 
 **Tried.** Letting a lasting detour use what others keep for their next generation, since they can flip in turns. They
 cannot: one drain gives all that cross the switch new routes at once, and seed 3057 then waited for ever.
+
+**Found by.** The independent review of rollouts in 0.3.0.

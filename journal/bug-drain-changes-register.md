@@ -9,3 +9,5 @@
 **Test.** `test_a_standby_that_once_took_over_gets_its_idle_owners_cells_again`, in `tests/forwarding/test_machine.py`.
 
 **Cost.** A new standby gets its first copy from the owner a little later, when the older generation has closed there.
+
+**Found by.** The independent review of partitions in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `test_copies_that_egress_drops_use_the_allowance_up_too` in `tests/emulator/engine/test_copies.py`.
 
 **Cost.** `fan_out` must count the copies that egress prunes, or some of the others are excess.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -10,3 +10,5 @@ loaded.
 **Test.** `test_packets_are_kept_from_the_moment_that_a_rebuilt_copy_is_loaded` in `tests/rollout/test_dead_links.py`.
 
 **Cost.** One more generation.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

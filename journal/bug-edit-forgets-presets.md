@@ -10,3 +10,5 @@ also hold if both holders are lost after such an edit.
 **Test.** `test_a_register_keeps_its_presets_through_an_edit_that_gives_none`, in `tests/control/test_builds.py`.
 
 **Cost.** A compilation reads the presets of the earlier banks that have a register.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -10,3 +10,5 @@
 **Test.** `tests/place/test_proofs.py`.
 
 **Cost.** A demand that others block now waits for rest and tries to make room before it is refused.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -11,3 +11,5 @@ anything is stored.
 
 **Cost.** One group may take 1 MiB, which is 4,096 members of up to 31 words. A deployment's may take 64 MiB. They are
 still not part of `room_share`.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -13,3 +13,5 @@ tenants too.
 **Test.** `tests/wire/test_floods.py`.
 
 **Cost.** A call's metadata may have 8 KiB, and not 64.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -11,3 +11,5 @@ works out the new one before it deposes anyone.
 **Test.** `tests/store/test_term.py`, `test_a_restore_that_…`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of the store in 0.3.0.

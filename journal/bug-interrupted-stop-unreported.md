@@ -10,3 +10,5 @@ after any crash. A restore books its losses too.
 **Test.** `test_the_cells_that_an_interrupted_stop_loses_are_reported`, in `tests/rollout/test_custody.py`.
 
 **Cost.** None.
+
+**Found by.** The independent review of the store in 0.3.0.

@@ -9,3 +9,5 @@
 **Test.** `test_junk_that_an_endpoint_cannot_keep_up_with_limits_no_tenant` in `tests/emulator/node/test_overload.py`.
 
 **Cost.** None seen.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -11,3 +11,5 @@ branch of the log, with their numbers.
 **Test.** `tests/p4runtime/test_keeping.py`, `test_the_earlier_of_two_equal_rows_still_wins_after_an_edit`.
 
 **Cost.** In that case the table's rows are looked up as written rows from then on, and not in the bank's index.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -11,3 +11,5 @@ restoring. Saved pages go to a switch one by one, so they need not fit one messa
 **Test.** `test_a_large_register_is_read_in_parts_and_outlasts_a_planned_stop`, in `tests/cluster/test_large_registers.py`.
 
 **Cost.** `GET /registers` gives a large register in parts, which are not of one instant. The stored format has changed.
+
+**Found by.** The independent review of the store in 0.3.0.

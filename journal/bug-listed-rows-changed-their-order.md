@@ -10,3 +10,5 @@ applying the list made it win.
 **Test.** `tests/entries/test_contents.py`, `test_rows_of_one_priority_are_listed_in_the_order_in_which_they_win`.
 
 **Cost.** A sort for each such listing.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -10,3 +10,5 @@ loop.
 **Test.** `tests/control/test_hangs.py`, and `tests/p4runtime/test_costly_requests.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

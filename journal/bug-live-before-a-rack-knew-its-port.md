@@ -8,3 +8,5 @@ rack lost 300 of 300 packets, uncounted.
 **Fix.** Each port is judged by its endpoint and VNI, and only a generation that the endpoint has reported counts.
 
 **Test.** `test_no_version_is_live_while_a_silent_rack_cannot_learn_its_port` in `tests/rollout/test_partitions.py`.
+
+**Found by.** The independent review of forwarding in 0.3.0.

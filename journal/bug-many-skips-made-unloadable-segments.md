@@ -9,3 +9,5 @@
 **Test.** `test_segments_that_could_not_be_loaded_give_way_to_the_plain_split`.
 
 **Cost.** Such a program carries what its plain split does.
+
+**Found by.** The independent review of the splitter in 0.3.0.

@@ -13,3 +13,5 @@ in a worker. An orchestrator that passes calls on counts and queues them as the 
 **Test.** `tests/p4runtime/test_costly_requests.py`.
 
 **Cost.** One update may have 2 MiB, a gNMI Get 1 MiB, and any message of a stream or a subscription 128 KiB.
+
+**Found by.** The independent review of security in 0.3.0.

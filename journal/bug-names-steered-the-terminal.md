@@ -10,3 +10,5 @@ control characters that it could leave raw.
 **Test.** `tests/api/test_terminal.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -8,3 +8,5 @@ says how old they are.
 **Open.** Not tried. The answer needs a field for the age of its counts.
 
 **Test.** `tests/rollout/test_open_failures.py`.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

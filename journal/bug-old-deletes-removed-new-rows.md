@@ -17,3 +17,5 @@ edits at random.
 
 **Cost.** Such an edit stores the log once more until the old version has gone, and its hosts are fed all written rows
 again before it goes live.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -11,3 +11,5 @@ refused, now goes straight to the file's secrets.
 **Test.** The last three tests of `tests/cluster/test_rotation.py`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of partitions in 0.3.0.

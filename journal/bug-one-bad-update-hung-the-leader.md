@@ -9,3 +9,5 @@
 **Test.** `tests/p4runtime/test_costly_requests.py`.
 
 **Cost.** Such a trailer is somewhat longer.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

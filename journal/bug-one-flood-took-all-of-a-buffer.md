@@ -11,3 +11,5 @@ dropped where they should have waited.
 `test_one_deployments_holds_leave_room_for_anothers` in `tests/forwarding/test_deferring.py`.
 
 **Cost.** 32 MB and 64 MB more at worst. Each further flood leaves a fifth of what the last one did.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -13,3 +13,5 @@ and its packets within demand would then be dropped. A meter deep enough for tha
 **Test.** `tests/forwarding/test_outbox.py`.
 
 **Cost.** The tenant with the large flow has 5 s of queue and more before its port is limited, and its own rollouts wait in that.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

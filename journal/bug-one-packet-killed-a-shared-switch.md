@@ -10,3 +10,5 @@ more code than their text suggests, so the engine counts what it really emits fo
 **Test.** `tests/emulator/engine/test_deep_expressions.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -11,3 +11,5 @@ the next. The endpoint passes over numbers that it has had.
 and `tests/emulator/node/test_cpu_ports.py`.
 
 **Cost.** A small message back to the relay for each batch of packet-outs.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -14,3 +14,5 @@ overtook those already buffered.
 segment that still reaches one port does not refuse: `tests/rollout/test_open_failures.py`.
 
 **Cost.** One new message between nodes. An endpoint's 128 MB now serve what several switches buffered before.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

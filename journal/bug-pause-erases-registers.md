@@ -11,3 +11,5 @@ A gate before each commit checks that the new owner gets the cells.
 
 **Cost.** Availability. The flows are dropped, and counted, for as long as the silence lasts. A machine that dies with all the holders and its supervisor
 is silent for good, so the operator must say so, with `drain --allow-drops`. If the standby was silent too, a loss is still reported, since it may have stood in unheard.
+
+**Found by.** The independent review of forwarding in 0.3.0.

@@ -15,3 +15,5 @@ connection in each round, which kept newcomers waiting behind a crowd, so the AP
 **Test.** `tests/wire/test_floods.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -14,3 +14,5 @@ replaced. The dry run checks the quota.
 **Test.** `tests/api/test_changes.py`, and `test_a_plan_meets_the_quota…` in `tests/api/test_tenants.py`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

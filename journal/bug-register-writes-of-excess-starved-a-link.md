@@ -10,3 +10,5 @@ deployment's excess at its ports, down to one packet a second if need be.
 **Test.** `tests/forwarding/test_outbox.py` and `tests/emulator/node/test_backlog.py`.
 
 **Cost.** Writes are never dropped, so only notices bound their queue.
+
+**Found by.** The independent review of the packet engine in 0.3.0.

@@ -10,3 +10,5 @@ delivered packet was dropped.
 **Test.** `test_the_registers_that_serve_are_read_behind_a_held_edit`, in `tests/cluster/test_large_registers.py`.
 
 **Cost.** None.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -13,3 +13,5 @@ has rotated since. A packet (`trace --send`) is not sent again once its outcome 
 **Test.** `tests/api/test_client.py`, `test_a_repeated_…`.
 
 **Cost.** A table of the latest 4,096 keys, of about 200 bytes each.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -10,3 +10,5 @@ be applied any more. This bounds the wait, and makes no placement faster.
 **Test.** `tests/rollout/test_time.py`.
 
 **Cost.** An edit that would have been admitted after 120 s must be sent again.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -12,3 +12,5 @@ term. Tenants' rights lose the endpoints that the fabric lacks, as they do when 
 **Test.** `tests/cluster/test_backups.py`, `test_a_restore_is_refused_if_a_change_under_way…`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of the store in 0.3.0.

@@ -13,3 +13,5 @@ connection.
 **Test.** `tests/live/test_rotation.py`.
 
 **Cost.** With `--store etcd` a rotation restarts each member up to three times, one at a time, and takes seconds.
+
+**Found by.** The independent review of security in 0.3.0.

@@ -11,3 +11,5 @@ copies.
 **Test.** `tests/rollout/test_schedules.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -9,3 +9,5 @@
 **Test.** `tests/rollout/test_shown_counts.py`.
 
 **Cost.** Counts are up to 1 s later, and are saved twice as often.
+
+**Found by.** The independent review of forwarding in 0.3.0.

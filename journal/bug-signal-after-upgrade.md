@@ -9,3 +9,5 @@
 **Test.** `test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop`, in `tests/cluster/test_planned_stop.py`.
 
 **Cost.** None.
+
+**Found by.** The independent review of the store in 0.3.0.

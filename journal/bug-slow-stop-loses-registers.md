@@ -12,3 +12,5 @@ the smallest first. What could not be saved is named, and the exit code is 1.
 `test_a_stop_says_what_it_could_not_save` in `tests/cluster/test_large_registers.py`.
 
 **Cost.** A stop has no fixed limit any more, and makes one commit for each deployment with registers.
+
+**Found by.** The independent review of the store in 0.3.0.

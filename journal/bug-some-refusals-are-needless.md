@@ -12,3 +12,5 @@ exhaustive search packs them together, and the placer packs one after another. P
 **Test.** `test_no_refusal_is_needless_where_moving_the_others_would_make_room`, which is expected to fail.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

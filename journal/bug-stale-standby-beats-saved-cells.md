@@ -11,3 +11,5 @@ the saved cells.
 **Test.** `test_saved_cells_replace_what_a_switch_still_has_only_if_no_holder_is_left`, in `tests/forwarding/test_machine.py`.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

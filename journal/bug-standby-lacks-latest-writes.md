@@ -14,3 +14,5 @@ owner until the standby has its write. The second needs acknowledgements in the 
 `tests/simulator/test_registers.py` checks that nothing else costs a write.
 
 **Cost.** After a silence of both holders, flows wait up to 1 s longer if the owner stays away.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -20,3 +20,5 @@ a drained rack stay dark for 14 s beside others' edits. Stranded flows now make 
 
 **Cost.** A rollout that a stop interrupts holds room for both releases until it ends, as it does with no stop. A restore
 needs a fabric that has the parts of both.
+
+**Found by.** The independent review of the promises in 0.3.0.

@@ -11,3 +11,5 @@ lead there.
 **Test.** `tests/cluster/test_backups.py`, `test_a_stopped_cluster_on_etcd…`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of the store in 0.3.0.

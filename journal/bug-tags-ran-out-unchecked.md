@@ -12,3 +12,5 @@ routes that it has there.
 **Test.** `tests/rollout/test_route_entries.py`.
 
 **Cost.** A node's deployments can use 16,383 entries together, since each must be able to flip.
+
+**Found by.** The independent review of rollouts in 0.3.0.

@@ -14,3 +14,5 @@ defragments and lifts it. It was not run at full size.
 
 **Cost.** New limits: 1 GiB for a tenant and 4 GiB for all, on Tasuki's own etcd. A member that is being defragmented answers
 nothing meanwhile.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

@@ -10,3 +10,5 @@ too, and so excused the newcomer.
 **Test.** `tests/rollout/test_schedules.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

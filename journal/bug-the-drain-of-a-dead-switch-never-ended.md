@@ -12,3 +12,5 @@ since the edit would then wait for the maintenance to end although the switch we
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** A drain behind a rollout that takes over 30 s shows `blocked` for a while.
+
+**Found by.** The independent review of rollouts in 0.3.0.

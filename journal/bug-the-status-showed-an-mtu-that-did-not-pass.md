@@ -8,3 +8,5 @@
 **Fix.** It shows the least MTU of all releases that a packet may meet.
 
 **Test.** `test_the_status_shows_the_mtu_that_every_version_which_may_serve_takes` in `tests/rollout/test_partitions.py`.
+
+**Found by.** The independent review of the promises in 0.3.0.

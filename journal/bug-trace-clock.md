@@ -10,3 +10,5 @@ another machine it is still another clock: the bucket then looks either full, or
 **Test.** `tests/api/test_inspection.py`, `test_a_trace_has_the_switches_clock…`.
 
 **Cost.** Nothing.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -10,3 +10,5 @@ left by the second.
 **Test.** `tests/api/test_inspection.py`, `test_a_trace_follows_the_copy_that_is_delivered`.
 
 **Cost.** Nothing.
+
+**Found by.** The independent review of what tenants use in 0.3.0.

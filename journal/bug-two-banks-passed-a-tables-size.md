@@ -13,3 +13,5 @@ then, it is compiled again with new segments.
 `tests/control/test_submitting.py`, `test_new_entries_get_new_segments_if_a_racing_write_takes_their_room`.
 
 **Cost.** An insert may get `table_full` during such a rollout or pause, although each version alone has room.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -15,3 +15,5 @@ stood still, and whose streams then end, does the same.
 
 **Cost.** A commit for each new primary. If a primary dies with the leader, a controller with a lower id waits up to 35
 s.
+
+**Found by.** The independent review of writes in 0.3.0.

@@ -11,3 +11,5 @@ that undoing held presets keeps the cells too.
 **Tests.** `test_undoing_an_edit_that_never_served_keeps_the_register` and `test_undoing_held_presets_keeps_the_register`, in `tests/control/test_builds.py`.
 
 **Cost.** None.
+
+**Found by.** The independent review of forwarding in 0.3.0.

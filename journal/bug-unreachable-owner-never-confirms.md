@@ -10,3 +10,5 @@ stayed a keeper.
 **Test.** `test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach`, in `tests/rollout/test_custody.py`.
 
 **Cost.** None.
+
+**Found by.** A developer, from the reviews' leads or while mending their finds.

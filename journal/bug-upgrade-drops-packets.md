@@ -16,3 +16,5 @@ it is one, and is taken as exact.
 `test_what_hosts_send_between_two_processes…` in `tests/emulator/node/test_hosts.py`.
 
 **Cost.** A fabric with single-homed racks needs the operator for an upgrade. An endpoint's restart takes 80 ms longer.
+
+**Found by.** The independent review of the promises in 0.3.0.

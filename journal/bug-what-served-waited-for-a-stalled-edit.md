@@ -11,3 +11,5 @@ the target with no pause too. It is given up if it gets stuck itself.
 **Test.** `tests/rollout/test_drains_end.py`.
 
 **Cost.** None that was measured.
+
+**Found by.** The independent review of rollouts in 0.3.0.

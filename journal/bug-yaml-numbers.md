@@ -9,3 +9,5 @@
 **Test.** `tests/fabric/test_documents.py`, `test_yaml_…`.
 
 **Cost.** `yes`, `no`, `on` and `off` are now text, so `keep_entries: yes` is refused and must be `true`.
+
+**Found by.** The independent review of what tenants use in 0.3.0.
