@@ -180,6 +180,25 @@ def test_senders_hold_for_what_is_already_deployed_and_can_be_lifted(rig):
     eventually(lambda: entered() > before)
 
 
+def test_no_change_of_tenants_puts_a_port_under_other_senders_than_its_tenants(rig):
+    vni, other, operator = rig.vni(), rig.vni(), rig.http()
+    rig.add_tenant("acme", vni, senders=["127.0.0.2/32"])
+    rig.deploy("acme.app", vni)
+
+    def change(name, method="PATCH", *, at=None, **rights):
+        vnis = {"vnis": [{"first": at, "last": at + 1}]} if at else {}
+        return operator.request(method, f"/v1/tenants/{name}", json=vnis | rights).status_code
+
+    assert change("acme", at=other) == 412
+    assert change("acme", "PUT", senders=["127.0.0.3/32"]) == 200
+    assert change("acme", at=other, senders=None) == 200
+    assert change("acme", senders=["127.0.0.2/32"]) == 412
+    assert change("beta", "PUT", at=vni, senders=["127.0.0.9/32"]) == 412
+    assert change("beta", "PUT", at=vni) == 200
+    rig.client.delete("acme.app")
+    assert change("beta", senders=["127.0.0.9/32"]) == 200
+
+
 def test_a_tenant_delivers_only_to_its_receivers(rig):
     acme = rig.http(rig.add_tenant("acme", vni := rig.vni(), receivers=["127.0.0.3/32"]))
     for address, status in [("127.0.0.1:9", 422), ("127.0.0.3:9", 200)]:

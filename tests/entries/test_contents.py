@@ -102,7 +102,7 @@ def test_rows_follow_their_group_and_groups_their_members(switch):
     assert switch.view.find(path).calls == (forward(5), forward(5), forward(2))
     assert switch.write(Verb.DELETE, Member("ecmp", 2)) is Code.FAILED_PRECONDITION
     assert switch.write(Verb.DELETE, Group("ecmp", 9)) is Code.FAILED_PRECONDITION
-    switch.transaction.roll_back()
+    list(switch.transaction.roll_back())
     assert switch.transaction.contents.size_bytes == 0
 
 

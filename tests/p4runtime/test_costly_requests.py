@@ -214,3 +214,20 @@ def test_the_receipt_of_a_batch_takes_little_room_for_its_errors():
     with pytest.raises(GRPCError) as again:
         repeat.report()
     assert again.value.details == first.value.details
+
+
+def test_the_keys_that_a_batch_leaves_out_are_counted(new_switch):
+    program = json.loads(PROGRAM)
+    metadata = next(each for each in program["headers"] if each["name"] == "scalars")
+    kind = next(each for each in program["header_types"] if each["name"] == metadata["header_type"])
+    kind["fields"].append(["wide", 16384])
+    hosts = next(each for each in program["pipelines"][0]["tables"] if each["name"].endswith("hosts"))
+    wide = {"match_type": "exact", "target": ["scalars", "wide"], "mask": None}
+    hosts.update(key=[wide | {"name": f"k{number}"} for number in range(8)], max_size=1)
+    controller = new_switch(program=program, p4info=None).primary()
+    tables = controller.get_pipeline().p4info.tables
+    [table_id] = [each.preamble.id for each in tables if each.preamble.name == hosts["name"]]
+    match = [{"field_id": number + 1, "exact": {"value": b"\0"}} for number in range(8)]
+    deletion = p4r.Update.DELETE, p4r.TableEntry(table_id=table_id, match=match)
+    assert controller.write(deletion) == ["NOT_FOUND"]
+    assert controller.write(*[deletion] * 5000) == TOO_MUCH

@@ -119,7 +119,7 @@ def test_a_write_whose_values_were_folded_is_taken_back_whole():
     ]
     for update in updates:
         list(transaction.apply(leader.schema.check(Update(*update)), 9))
-    transaction.roll_back()
+    list(transaction.roll_back())
     assert leader.contents.spaces == before
 
 
@@ -186,5 +186,5 @@ def test_a_log_is_compacted_for_the_room_that_its_groups_take_however_small_its_
     (leader := Leader()).write((INSERT, member(1)))
     log = Log(leader.records)
     assert not log.is_worth_compacting(1)
-    log.groups_bytes = 100 << 20
+    log.unlogged_bytes = 100 << 20
     assert log.is_worth_compacting(1)

@@ -7,8 +7,10 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
+from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import Body, Kind, Space
 from tasuki.entries.schema import Schema
+from tasuki.errors import InputError
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,6 +23,7 @@ class Catalog:
     @classmethod
     def of(cls, program: p4.Program, schema: Schema, entries: p4.Entries) -> "Catalog":
         base: dict[Space, dict[bytes, bytes]] = {}
+        size_bytes = 0
         for name, table in program.tables().items():
             held = entries.of(name)
             if held.default and not table.const_default:
@@ -33,6 +36,9 @@ class Catalog:
                 )
             if rows:
                 base[Space(Kind.ROW, name)] = rows
+            size_bytes += sum(map(len, rows)) + sum(map(len, rows.values()))
+            if size_bytes > MOST_BYTES:  # A const entry gives its action's number, and an item its name.
+                raise InputError(f"A deployment's entries may take {MOST_BYTES >> 20} MiB.")
         return cls(schema, base)
 
     def encode(self) -> bytes:

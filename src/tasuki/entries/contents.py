@@ -14,6 +14,8 @@ from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, Table
 MOST_BYTES = 256 << 20
 """Of one deployment's items. Tables' sizes alone would not bound them, since they do not count groups."""
 
+_TAKEN_BACK_IN_A_STEP = 500
+
 _Address = tuple[Space, bytes]
 _NOUNS = {Kind.ROW: "entry", Kind.DEFAULT: "default action", Kind.MEMBER: "member", Kind.GROUP: "group"}
 
@@ -45,22 +47,24 @@ class Contents:
 
     def put(self, space: Space, key: bytes, value: bytes | None) -> bytes | None:
         """Set or delete an item, unchecked. Return the value that it had."""
-        held = self.spaces[space]
+        held, address = self.spaces[space], (space, key)
         old = held.pop(key, None) if value is None else held.get(key)
         if old is not None:
             self.size_bytes -= len(key) + len(old)
             for source in items.sources_in(items.body_in(old)):
                 users = self._users[source.space, source.key]
-                del users[space, key]
+                del users[address]
                 if not users:
                     del self._users[source.space, source.key]
         if value is not None:
             held[key] = value
             self.size_bytes += len(key) + len(value)
             for source in items.sources_in(items.body_in(value)):
-                self._users.setdefault((source.space, source.key), {})[space, key] = None
+                self._users.setdefault((source.space, source.key), {})[address] = None
         for view in self.fixed_views:
             view.note_change(space, key, old, value)
+        if space.kind is Kind.GROUP:  # These take too long to be counted all at once.
+            self._listed_calls.setdefault(space, 0)
         if space in self._listed_calls:
             self._listed_calls[space] += items.own_calls_in(space.kind, value) if value else 0
             self._listed_calls[space] -= items.own_calls_in(space.kind, old) if old else 0
@@ -86,6 +90,9 @@ class Contents:
         cell = free.pop() if free else None  # Unlike a look at its first member, this takes constant time.
         free.update([] if cell is None else [cell])
         return cell
+
+    def is_in_use(self, space: Space, key: bytes) -> bool:
+        return (space, key) in self._users
 
     def users_of(self, space: Space, key: bytes) -> list[_Address]:
         return list(self._users.get((space, key), ()))
@@ -248,13 +255,17 @@ class Transaction:
     def put(self, space: Space, key: bytes, value: bytes | None) -> None:
         self.steps.append((space, key, self.contents.put(space, key, value), value))
 
-    def roll_back(self, kept_steps: int = 0) -> None:
+    def roll_back(self, kept_steps: int = 0) -> Iterator[None]:
+        """Take steps back. It yields after each `Step`, and may be begun again if it is left there."""
+        step = items.Step(_TAKEN_BACK_IN_A_STEP)
         self.stale.clear()
         if not kept_steps:
             self._last_steps.clear()
         while len(self.steps) > kept_steps:
-            space, key, old, _ = self.steps.pop()
+            space, key, old, value = self.steps.pop()
             self.contents.put(space, key, old)
+            if step.is_full_after(value, old):
+                yield
 
     def fold(self, since: int) -> list[tuple[Space, bytes]]:
         """Keep only the last of several values in a row that an item was given, and return the others.
@@ -320,7 +331,7 @@ class Transaction:
         if update.sets_only_rates:
             return None
         if body is None:
-            if self.contents.users_of(space, key):
+            if self.contents.is_in_use(space, key):
                 return Rejection(Code.FAILED_PRECONDITION, f"that {_NOUNS[space.kind]} of {space} is in use")
             self.put(space, key, None)
             return None

@@ -1,5 +1,7 @@
 """Updates and entities as JSON, with rows as in the P4 tutorials' runtime files."""
 
+from collections import Counter
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -7,10 +9,11 @@ import msgspec
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.items import Body, Kind, Space
-from tasuki.entries.schema import CheckedUpdate, Schema
+from tasuki.entries.schema import TOO_MANY_KEYS, CheckedUpdate, Schema
 from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
 from tasuki.p4.faults import decode, find
+from tasuki.p4.limits import MAX_MATCH_WORDS
 
 MOST_UPDATES = 100_000
 """Of one write."""
@@ -30,6 +33,9 @@ def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
     sections = {Verb.DELETE: write.delete, Verb.INSERT: write.insert, Verb.MODIFY: write.modify}
     if sum(map(len, sections.values())) > MOST_UPDATES:
         raise InputError(f"A write may have {MOST_UPDATES} rows.")
+    counts = Counter(row.table for row in chain(*sections.values()) if row.table in schema.tables)
+    if sum(count * schema.tables[name].match_words for name, count in counts.items()) > MAX_MATCH_WORDS:
+        raise InputError(TOO_MANY_KEYS)
     readers: dict[str, p4.RowReader] = {}
     updates = []
     for verb, rows in sections.items():

@@ -24,8 +24,18 @@ _LARGEST_NAMES_BYTES = 4 << 20
 
 def call_bytes(table: p4.TableSignature) -> int:
     """Return what one member takes: a word for its action, and whole words for each parameter."""
-    words = [sum(-(-each.bits // _WORD_BITS) or 1 for each in given) for given in table.actions.values()]
+    words = [sum(_words(each.bits) for each in given) for given in table.actions.values()]
     return _WORD_BYTES * (1 + max(words, default=0))
+
+
+def row_bytes(table: p4.TableSignature) -> int:
+    """Return what each state of a written row takes, beside any list: its key twice, and its padded call."""
+    key_bytes = _WORD_BYTES * sum(_words(key.bits) for key in table.keys)
+    return 2 * key_bytes + (0 if table.has_selector else call_bytes(table))
+
+
+def _words(bits: int) -> int:
+    return -(-bits // _WORD_BITS) or 1
 
 
 def most_calls(table: p4.TableSignature) -> int:

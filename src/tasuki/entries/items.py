@@ -88,10 +88,10 @@ class Step:
         self._most_items = most_items
         self._items = self._bytes = 0
 
-    def is_full_after(self, value: bytes | None) -> bool:
+    def is_full_after(self, value: bytes | None, replaced: bytes | None = None) -> bool:
         """Count one more item. Once it has said yes, the next step begins."""
         self._items += 1
-        self._bytes += len(value or b"")
+        self._bytes += len(value or b"") + len(replaced or b"")
         if self._items < self._most_items and self._bytes < self.MOST_BYTES:
             return False
         self._items = self._bytes = 0

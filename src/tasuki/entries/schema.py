@@ -10,11 +10,16 @@ from tasuki import p4
 from tasuki.entries import groups, items
 from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
 from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
+from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Match, Range, TableSignature
 from tasuki.p4.faults import shown, unknown
-from tasuki.p4.limits import MAX_SIZE
+from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
 
 MOST_METADATA_BYTES = 1 << 16
+TOO_MANY_KEYS = f"The rows of a write may have {MAX_MATCH_WORDS} words of keys, counting those left out."
+MOST_NAMES_BYTES = 32 << 20
+"""Of a schema's actions and their parameters. It repeats them for each table, where a program does not."""
+_NAME_OVERHEAD_BYTES = 64
 _LARGEST_ID = (1 << 32) - 1
 
 
@@ -47,6 +52,7 @@ class Schema:
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
         tables = program.tables()
+        _check_names(tables.values())
         defaults = {
             name: items.pack_calls([t.as_shown(t.default)])[0] for name, t in tables.items() if t.default
         }
@@ -95,6 +101,11 @@ class Schema:
                     groups.call_bytes(self.tables[t]) for t in profile.tables
                 )
         return sizes
+
+    @cached_property
+    def row_bytes(self) -> Mapping[str, int]:
+        """For each table, what a written row or default action takes on a switch, however small it is."""
+        return {name: groups.row_bytes(table) for name, table in self.tables.items()}
 
     @cached_property
     def most_calls(self) -> Mapping[str, int]:
@@ -247,6 +258,19 @@ class Schema:
             if rejection := _check_call(member.call, self.tables[table]):
                 return rejection
         return None
+
+
+def _check_names(tables: Iterable[p4.Table]) -> None:
+    size_bytes = 0
+    for table in tables:
+        for action in table.actions:
+            names = [action.name, *(each.name for each in action.parameters)]
+            size_bytes += sum(map(len, names)) + len(names) * _NAME_OVERHEAD_BYTES
+        if size_bytes > MOST_NAMES_BYTES:
+            raise InputError(
+                f"The names of actions and their parameters may take {MOST_NAMES_BYTES >> 20} MiB, "
+                f"counted once for each table, and with {_NAME_OVERHEAD_BYTES} bytes more for each."
+            )
 
 
 def _invalid(message: str) -> Rejection:

@@ -4,6 +4,7 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from tasuki.p4.limits import words
 from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
 
@@ -44,6 +45,11 @@ class TableSignature:
         if meter_config and not self.rates_table:
             return "a meter_config needs a direct meter, which the deployment's `meter_entries` name"
         return None
+
+    @property
+    def match_words(self) -> int:
+        """What a row counts for against `MAX_MATCH_WORDS`. A few bytes can ask for wide masks and bounds."""
+        return sum(words(key.bits) for key in self.keys)
 
     @property
     def is_declared(self) -> bool:

@@ -81,13 +81,14 @@ def set_counters(
     parts = dict(last_known(state, deployment))
     for copy, arrays in read.items():
         if _is_loaded(state, copy):
-            _raise_checkpoint(state, copy, _narrowed_to(wanted, arrays))
+            _raise_checkpoint(state, copy, _held_among(wanted, arrays))
             parts[copy.switch, copy.segment] = arrays
     for copy in silent:
         if _is_loaded(state, copy):
             _overrule(state, copy, _narrowed_to(wanted, parts.get((copy.switch, copy.segment), {})))
     counted = [state.totals.get(deployment, Totals()).counters, *parts.values()]
-    present = {name: add_cells(_narrowed_to(wanted, part)[name] for part in counted) for name in wanted}
+    held = [_held_among(wanted, part) for part in counted]
+    present = {name: add_cells(part.get(name, {}) for part in held) for name in wanted}
     add_to_totals(state, deployment, counters=_differences(wanted, present))
     return state
 
@@ -156,6 +157,16 @@ def _highest(earlier: Arrays, later: Arrays) -> dict[str, Cells]:
     return arrays
 
 
+def _held_among(wanted: Arrays, arrays: Arrays) -> dict[str, Cells]:
+    """Return those cells of `arrays` that are `wanted`."""
+    found: dict[str, Cells] = {}
+    for name in wanted.keys() & arrays.keys():
+        held, cells = arrays[name], wanted[name]
+        is_all = held.keys() <= cells.keys()
+        found[name] = held if is_all else {cell: held[cell] for cell in cells if cell in held}
+    return found
+
+
 def _narrowed_to(wanted: Arrays, arrays: Arrays) -> dict[str, Cells]:
     """Return what `arrays` has in each cell that is `wanted`, even if that is 0."""
     narrowed: dict[str, Cells] = {}
@@ -169,8 +180,10 @@ def _differences(wanted: Arrays, present: Arrays) -> dict[str, Cells]:
     """Return what must be added to the cells that are `present` to make them as `wanted`."""
     differences: dict[str, dict[int, tuple[int, int]]] = {}
     for name, cells in wanted.items():
-        for cell, (packets, size_bytes) in cells.items():
-            had = present.get(name, {}).get(cell, (0, 0))
-            if had != (packets, size_bytes):
-                differences.setdefault(name, {})[cell] = packets - had[0], size_bytes - had[1]
+        held, lacking = present.get(name, {}), {}
+        for cell, count in cells.items():
+            if (had := held.get(cell, (0, 0))) != count:
+                lacking[cell] = count[0] - had[0], count[1] - had[1]
+        if lacking:
+            differences[name] = lacking
     return dict(differences)

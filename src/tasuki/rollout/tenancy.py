@@ -4,7 +4,7 @@ A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants shar
 one tenant may ask for can collide with what another may, and no answer need give the other away.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
@@ -66,6 +66,7 @@ def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> Stat
     for deployment in state.deployments.values():
         if deployment.name.startswith(f"{name}.") and deployment.tenant != name:
             raise ConflictError(f"{deployment.name} is the operator's, and has a name that {name} would own.")
+    _check_ports_stay_guarded(state, state.tenants | {name: tenant})
     message = _describe_change(name, state.tenants.get(name), tenant)
     state.tenants[name] = tenant
     situation.record("tenant_changed", message, author=author)
@@ -87,6 +88,30 @@ def _check_ranges(state: State, name: str, tenant: Tenant) -> None:
         for other, held in state.tenants.items():
             if other != name and any(first <= high and low <= last for low, high in held.vni_ranges):
                 raise ConflictError(f"Some of the VNIs {first}-{last} belong to {other}.")
+
+
+def _check_ports_stay_guarded(state: State, tenants: Mapping[str, Tenant]) -> None:
+    """Endpoints choose a VNI's senders by its range. Raise if a tenant's port would get the wrong ones."""
+    for deployment in deployments_of(state, None):
+        if deployment.tenant not in state.tenants:
+            continue
+        own_before, own = state.tenants[deployment.tenant].senders, tenants[deployment.tenant].senders
+        for release in state.releases_of(deployment):
+            for port in release.chain.service.host_ports:
+                outcome = _senders_of(port.vni, tenants), own
+                if outcome[0] != own and outcome != (_senders_of(port.vni, state.tenants), own_before):
+                    raise ConflictError(
+                        f"{deployment.name} has a port on VNI {port.vni}, which the senders of "
+                        f"{deployment.tenant} would not hold for. Give {deployment.tenant} that VNI, "
+                        "or first move the port or delete the deployment."
+                    )
+
+
+def _senders_of(vni: int, tenants: Mapping[str, Tenant]) -> tuple[str, ...] | None:
+    for tenant in tenants.values():
+        if any(first <= vni <= last for first, last in tenant.vni_ranges):
+            return tenant.senders
+    return None
 
 
 def _check_sender_terms(tenants: Iterable[Tenant]) -> None:

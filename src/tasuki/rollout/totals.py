@@ -40,6 +40,9 @@ def add_to_totals(
 def add_cells(arrays: Iterable[Cells]) -> Cells:
     total: dict[int, tuple[int, int]] = {}
     for cells in arrays:
+        if not total:
+            total.update(cells)
+            continue
         for index, (packets, size_bytes) in cells.items():
             before = total.get(index, (0, 0))
             total[index] = before[0] + packets, before[1] + size_bytes

@@ -135,6 +135,8 @@ class DeploymentWrites:
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
         """Those of `releases`, the latest first, once they are open."""
+        self._abandoned: JointTransaction | None = None
+        """A write that was left half decided. It is not open until that has been taken back."""
         self._coming: tuple[int, Schema] | None = None
         """The lineage and the schema of the version that is being admitted, if it does not start afresh."""
         self._coming_builds: list[tuple[Build, bytes]] = []
@@ -217,7 +219,7 @@ class DeploymentWrites:
 
     @property
     def is_open(self) -> bool:
-        return bool(self._versions)
+        return bool(self._versions) and self._abandoned is None
 
     def open(self) -> Generator[None, None, None]:
         """Work out the present entries of each lineage, once no catalog is missing.
@@ -227,6 +229,9 @@ class DeploymentWrites:
         if not self.releases:
             raise NotFoundError("The deployment is deleted.")
         releases, catalogs = self.releases, dict(self.catalogs)
+        if self._abandoned:
+            yield from self._abandoned.roll_back()
+            self._abandoned = None
         newest = {release.build.lineage: catalogs[release.build.catalog] for release in releases}
         for lineage, catalog in newest.items():
             opened = self._opened.get(lineage)
@@ -256,8 +261,7 @@ class DeploymentWrites:
         for record in records:
             for space, encoded in record.changes.items():
                 for change in decode_changes(encoded):
-                    contents.put(space, change.key, change.value)
-                    if step.is_full_after(change.value):
+                    if step.is_full_after(change.value, contents.put(space, change.key, change.value)):
                         yield
             yield
         return contents
@@ -458,18 +462,17 @@ class DeploymentWrites:
                 if rejection:
                     rejections[write.places[index] if write.places else index] = rejection
                     if write.atomic:
-                        transaction.roll_back()
                         break
+            if write.is_a_trial or (write.atomic and rejections):
+                yield from transaction.roll_back()
         except BaseException:
-            transaction.roll_back()
+            self._abandoned = transaction  # To take it back may be long work, which is left to `open`.
             raise
-        if write.is_a_trial:
-            transaction.roll_back()
         if changes := transaction.changes():
             self._note(revision, changes)
             self.written_bytes += transaction.size_bytes
-            for lineage in changes.keys() & self._opened.keys() if transaction.groups_bytes else ():
-                self.logs[lineage].groups_bytes += transaction.groups_bytes
+            for lineage in changes.keys() & self._opened.keys() if transaction.unlogged_bytes else ():
+                self.logs[lineage].unlogged_bytes += transaction.unlogged_bytes
             self._note_timed_rows(revision, changes[latest.build.lineage])
             self.writes[log.origin_of(latest.build.lineage)] += 1
             if write.repeatable:

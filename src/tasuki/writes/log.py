@@ -23,7 +23,7 @@ from tasuki.forwarding.feeds import Record
 RECORD_OVERHEAD_BYTES = 128
 """About what a record's key and framing take, in the store and in memory."""
 _LEAST_COMPACTED_BYTES = 4 << 10
-_MOST_UNCOMPACTED_GROUPS_BYTES = 16 << 20
+_MOST_UNLOGGED_BYTES = 16 << 20
 _MERGED_CHANGES = 2000
 _EXPLAINED_REJECTIONS = 10
 _revision_of = attrgetter("revision")
@@ -68,8 +68,8 @@ class Log:
     floor: int = 0
     last_changed: dict[str, int] = field(default_factory=dict)
     """For each table, the revision of the last record that changes it."""
-    groups_bytes: int = 0
-    """The room on a switch of the groups that were written since it was last compacted."""
+    unlogged_bytes: int = 0
+    """The room on a switch of the groups and the padding that were written since it was last compacted."""
 
     @property
     def is_empty(self) -> bool:
@@ -94,9 +94,9 @@ class Log:
                 old_bytes += record.size_bytes
             else:
                 new_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
-        if new_bytes and self.groups_bytes > _MOST_UNCOMPACTED_GROUPS_BYTES:
+        if new_bytes and self.unlogged_bytes > _MOST_UNLOGGED_BYTES:
             return (
-                True  # Switches keep a group's earlier lists until then, which may far outweigh the records.
+                True  # Switches keep earlier lists and rows until then, which may far outweigh the records.
             )
         return new_bytes >= max(_LEAST_COMPACTED_BYTES, old_bytes // 2)
 
@@ -105,7 +105,7 @@ class Log:
         old = {record.revision: record for record in self.through(floor)}
         new = {record.revision: record for record in compacted}
         self.records, self.floor = compacted + self.records[len(old) :], floor
-        self.groups_bytes = 0
+        self.unlogged_bytes = 0
         return {revision: new.get(revision) for revision in old if new.get(revision) != old[revision]}
 
 

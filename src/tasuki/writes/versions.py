@@ -1,6 +1,6 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
-from collections.abc import Container, Generator, Iterable, Mapping, Sequence
+from collections.abc import Container, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from tasuki.entries import (
@@ -30,6 +30,8 @@ _TOO_LARGE = Rejection(
 )
 _MOST_WORK_BYTES = 16 * MOST_BYTES
 """Of all the values that a write makes, with those that it overwrites or takes back itself."""
+_USUAL_GROWTH = 2
+"""A switch has a whole word for each number, of which the log has only the bytes that it needs."""
 
 _Step = tuple[Space, bytes, bytes | None, bytes | None]
 
@@ -73,8 +75,8 @@ class JointTransaction:
     Each lineage keeps its own rows sound: they follow a member or a group that changes, keep one that is
     deleted, and do not share a cell of a direct meter.
 
-    `size_bytes` is what its changes take in the log and on a switch, and `groups_bytes` the part of that
-    which is lists of calls.
+    `size_bytes` is what its changes take in the log and on a switch, and `unlogged_bytes` the part of that
+    which the log does not show: lists of calls, and the padding of rows.
     """
 
     def __init__(self, latest: Version, others: Sequence[Version], banks: Sequence[TwoBanks] = ()) -> None:
@@ -88,13 +90,13 @@ class JointTransaction:
         """The other lineages' users of what an update has changed, but for those that it has changed too."""
         self._step = Step(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
-        self.size_bytes = self.groups_bytes = 0
+        self.size_bytes = self.unlogged_bytes = 0
 
     def apply(self, update: CheckedUpdate, order: int) -> Generator[None, None, Rejection | None]:
         """Carry out one update everywhere, or else nowhere. It yields after each `Step`."""
         if self._work_bytes > _MOST_WORK_BYTES:
             return _TOO_LARGE
-        own, sizes_before = self._own, (self.size_bytes, self.groups_bytes)
+        own, sizes_before = self._own, (self.size_bytes, self.unlogged_bytes)
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
         done = len(own.steps)
         rows_before = {b: b.rows_for(update.key) for b in self._sizes_before if b.space == update.space}
@@ -104,7 +106,7 @@ class JointTransaction:
         own_rates = self._with_own_rates(update) if rejection is None else {}
         outcomes = (each.apply_rates(update, schema, order) for each, schema in own_rates.items())
         rejection = rejection or next(filter(None, outcomes), None)
-        if self._step.is_full_after(update.body):
+        if self._step.is_full_after(update.body) or len(own.stale) > _ITEMS_IN_A_STEP:
             yield
         while rejection is None:
             steps, done = own.steps[done:], len(own.steps)
@@ -113,11 +115,11 @@ class JointTransaction:
             )
             if rejection or not own.stale:
                 break
-            if self._step.is_full_after(own.steps[-1][3]):
+            if self._step.is_full_after(*own.steps[-1][2:]):
                 yield
             is_too_many = self._folded_items + done + len(own.stale) > _MOST_ITEMS
             rejection = _TOO_MANY if is_too_many else own.refresh_next()
-        if own.steps and self._step.is_full_after(own.steps[-1][3]):
+        if own.steps and self._step.is_full_after(*own.steps[-1][2:]):
             yield
         if self._stale and not rejection:
             rejection = yield from self._refresh_others()
@@ -126,8 +128,8 @@ class JointTransaction:
             rejection = _take_room(rows_before, update.key)
         for transaction, mark in zip(self._transactions.values(), marks, strict=True):
             if rejection:
-                transaction.roll_back(mark)
-                self.size_bytes, self.groups_bytes = sizes_before
+                yield from transaction.roll_back(mark)
+                self.size_bytes, self.unlogged_bytes = sizes_before
             elif (overwritten := transaction.fold(mark)) and transaction is own:
                 self._folded_items += len(overwritten)
                 for space, value in overwritten:
@@ -137,7 +139,8 @@ class JointTransaction:
     def _weigh(self, steps: Sequence[_Step]) -> Rejection | None:
         """Count what some steps have written. Reject them if the write, or the groups, are then too large."""
         has_grown = False
-        for space, _, old, value in steps:
+        for space, key, old, value in steps:
+            self.size_bytes += len(key)
             if value is not None:
                 self._work_bytes += len(value)
                 calls = self._count(space, value, 1)
@@ -151,14 +154,23 @@ class JointTransaction:
         """Add a value to the sizes, or take it off. Return how many calls its list has."""
         call_bytes = self._latest.schema.call_bytes.get(space, 0)
         calls = own_calls_in(space.kind, value) if call_bytes else 0
-        self.groups_bytes += times * calls * call_bytes
-        self.size_bytes += times * (len(value) + calls * call_bytes)
+        unlogged_bytes = calls * call_bytes + self._padding_bytes(space, value)
+        self.unlogged_bytes += times * unlogged_bytes
+        self.size_bytes += times * (len(value) + unlogged_bytes)
         return calls
 
-    def roll_back(self) -> None:
-        self.size_bytes = self.groups_bytes = 0
+    def _padding_bytes(self, space: Space, value: bytes) -> int:
+        """Return by how much a row is larger on a switch than is usual for a value of its size."""
+        if space.kind not in (Kind.ROW, Kind.DEFAULT):
+            return 0
+        widest = max(each.schema.row_bytes.get(space.name, 0) for each in (self._latest, *self._others))
+        return max(0, widest - _USUAL_GROWTH * len(value))
+
+    def roll_back(self) -> Iterator[None]:
+        """Take all back, in steps. It may be begun again if it is left at one."""
+        self.size_bytes = self.unlogged_bytes = 0
         for transaction in self._transactions.values():
-            transaction.roll_back()
+            yield from transaction.roll_back()
         for banks, size in self._sizes_before.items():
             banks.size = size
 
@@ -200,9 +212,9 @@ class JointTransaction:
         return None
 
     def _copy(self, transaction: Transaction, space: Space, key: bytes, value: bytes | None) -> None:
-        old, users = transaction.contents.get(space, key), transaction.contents.users_of(space, key)
-        if value is None and users:
+        if value is None and transaction.contents.is_in_use(space, key):
             return
+        old, users = transaction.contents.get(space, key), transaction.contents.users_of(space, key)
         transaction.put(space, key, value_of(order_in(old), body_in(value)) if old and value else value)
         self._stale.pop((transaction, space, key), None)
         self._stale.update(dict.fromkeys((transaction, *user) for user in users))

@@ -10,14 +10,18 @@ import contextlib
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from typing import TypeVar
+
+import msgspec
 
 from tasuki import api
 from tasuki.control.callers import commit_guard
 from tasuki.control.leader import Leader
+from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.rollout import (
@@ -26,7 +30,6 @@ from tasuki.rollout import (
     Situation,
     State,
     Totals,
-    add_cells,
     owner_of,
     repeats,
     stopping,
@@ -40,6 +43,8 @@ LONGEST_WAIT_FOR_AN_OWNER_S = 10.0
 LONGEST_WAIT_FOR_A_COPY_S = 3.0
 _RETRY_AFTER_S = 0.02
 _ASK_COPIES_AGAIN_AFTER_S = 0.2
+_CELLS_IN_A_STEP = 2000
+_CELL_AS_JSON = b'{"index":%d,"packets":%d,"bytes":%d}'
 _FILLED_IN_ONE_ORDER = 1 << 16
 _COST_OF_A_FILL = 64
 """In words."""
@@ -89,19 +94,33 @@ class Counts:
 # Counters
 
 
-async def read_counters(leader: Leader, deployment: Deployment) -> api.Counters:
-    counts, arrays = await read_counts(leader, deployment), {}
+async def read_counters(leader: Leader, deployment: Deployment) -> AsyncIterator[bytes]:
+    """Read now, and return the JSON of an `api.Counters` in chunks, since it may have millions of cells."""
+    counts = await read_counts(leader, deployment)
+    return _as_json(counts, leader.state.totals.get(deployment.id, Totals()).counter_losses)
+
+
+async def _as_json(counts: Counts, losses: int) -> AsyncIterator[bytes]:
+    yield b'{"arrays":{'
+    before_array, pace = b"", Pace()
     for name, cells in sorted(counts.arrays.items()):
-        arrays[name] = tuple(
-            api.CounterCell.model_validate({"index": index, "packets": packets, "bytes": size_bytes})
-            for index, (packets, size_bytes) in sorted(cells.items())
-            if packets or size_bytes
-        )
-    return api.Counters(
-        arrays={n: cells for n, cells in arrays.items() if cells},
-        unreachable=counts.unreachable,
-        losses=leader.state.totals.get(deployment.id, Totals()).counter_losses,
-    )
+        opening = before_chunk = b"%s%s:[" % (before_array, msgspec.json.encode(name))
+        for indexes in _in_chunks(sorted(cells)):
+            shown = [_CELL_AS_JSON % (index, *cells[index]) for index in indexes if any(cells[index])]
+            if shown:
+                yield before_chunk + b",".join(shown)
+                before_chunk = b","
+            await pace.step()
+        if before_chunk != opening:
+            yield b"]"
+            before_array = b","
+    yield b'},"unreachable":%s,"losses":%d}' % (msgspec.json.encode(counts.unreachable), losses)
+
+
+def _in_chunks(indexes: Iterable[int]) -> Iterator[list[int]]:
+    remaining = iter(indexes)
+    while chunk := list(islice(remaining, _CELLS_IN_A_STEP)):
+        yield chunk
 
 
 async def wait_for_counts(
@@ -144,7 +163,6 @@ async def read_counts(
     latest.update(((copy.switch, copy.segment), arrays) for copy, arrays in live.items())
     totals = before.state.totals.get(deployment.id, Totals()).counters
     unreachable = {copy.switch for copy in copies if copy not in live}
-    parts = [part if only is None else _narrowed(part, only) for part in (totals, *latest.values())]
     missing = [
         copy
         for copy in counting_copies(before.state)
@@ -152,7 +170,7 @@ async def read_counts(
     ]
     unreachable.update(copy.switch for copy in missing)
     silent = tuple(copy for copy in missing if copy.switch not in before.observed.dead)
-    return Counts(_summed(parts), live, tuple(sorted(unreachable)), silent)
+    return Counts(await _summed([totals, *latest.values()], only), live, tuple(sorted(unreachable)), silent)
 
 
 async def write_counters(
@@ -169,32 +187,32 @@ async def write_counters(
         return set_counters(now, deployment.id, changes, counts.live, counts.silent)
 
     keyed = repeats.Keyed(deployment.tenant or deployment.name, f"{deployment.id} {request}", request)
-    if changes := cells_to_change(counts, writes):
+    if changes := await cells_to_change(counts, writes):
         await leader.change(partial(repeats.once, keyed if request else None, decide))
 
 
-def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
+async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
     """Return the cells that do not have the counts which these writes give them.
 
     A cell that has ever counted may be ahead on the silent copies, and is set even if it seems right.
     """
     wanted: dict[str, dict[int, tuple[int, int]]] = defaultdict(dict)
+    pace = Pace()
     for write in writes:
         cells = (
             [*counts.arrays.get(write.name, ()), *wanted[write.name]] if write.cells is None else write.cells
         )
         wanted[write.name].update(dict.fromkeys(cells, write.count))
-    changes = {}
+        await pace.step()
+    changes: dict[str, dict[int, tuple[int, int]]] = {}
     for name, cells_wanted in wanted.items():
         present = counts.arrays.get(name, {})
         doubtful = present if counts.silent else {}
-        changed = {
-            cell: new
-            for cell, new in cells_wanted.items()
-            if present.get(cell, (0, 0)) != new or cell in doubtful
-        }
-        if changed:
-            changes[name] = changed
+        for indexes in _in_chunks(cells_wanted):
+            for cell in indexes:
+                if present.get(cell, (0, 0)) != cells_wanted[cell] or cell in doubtful:
+                    changes.setdefault(name, {})[cell] = cells_wanted[cell]
+            await pace.step()
     return changes
 
 
@@ -229,20 +247,21 @@ async def _read_copy(
         return None
 
 
-def _narrowed(arrays: Arrays, only: Mapping[str, tuple[int, ...] | None]) -> Arrays:
-    narrowed = {}
-    for name, wanted in only.items():
-        cells = arrays.get(name, {})
-        narrowed[name] = cells if wanted is None else {cell: cells[cell] for cell in wanted if cell in cells}
-    return narrowed
-
-
-def _summed(parts: list[Arrays]) -> Arrays:
-    by_name = defaultdict(list)
+async def _summed(parts: list[Arrays], only: Mapping[str, tuple[int, ...] | None] | None) -> Arrays:
+    """Add up all cells of some parts, or `only` some of them."""
+    sums: dict[str, dict[int, tuple[int, int]]] = {}
+    pace = Pace()
     for arrays in parts:
-        for name, cells in arrays.items():
-            by_name[name].append(cells)
-    return {name: add_cells(cells) for name, cells in by_name.items()}
+        for name in arrays if only is None else only:
+            cells, total = arrays.get(name, {}), sums.setdefault(name, {})
+            wanted = None if only is None else only[name]
+            for indexes in _in_chunks(cells if wanted is None else wanted):
+                for index in indexes:
+                    if count := cells.get(index):
+                        had = total.get(index)
+                        total[index] = (had[0] + count[0], had[1] + count[1]) if had else count
+                await pace.step()
+    return sums
 
 
 # Registers

@@ -26,7 +26,9 @@ from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.entries import TableEntry, Verb, View
+from tasuki.entries.schema import TOO_MANY_KEYS
 from tasuki.errors import ConflictError, InputError, NotFoundError
+from tasuki.p4.limits import MAX_MATCH_WORDS
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
@@ -166,7 +168,7 @@ async def _carry_out(
     if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
     counts = await _read_counts(switch, batch)
-    if counts and not arrays.cells_to_change(counts, counters):  # as with most new entries
+    if counts and not await arrays.cells_to_change(counts, counters):  # as with most new entries
         counts = None
     is_only_entries = not (needs_an_edit or counts or batch.has_checks_or_registers)
     if earlier:
@@ -204,12 +206,14 @@ async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
 async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], pipeline: Pipeline) -> _Batch:
     if request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
         raise invalid("The request's atomicity is none that P4Runtime has.")
-    batch, pace, call_count = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), Pace(), 0
+    batch, pace = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), Pace()
+    call_count = match_words = 0
     for position, update in enumerate(updates):
         try:
             kind, message = kind_of(update.entity)
             if update.type not in _VERBS:
                 raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
+            match_words += _match_words(pipeline, message)
             plan = batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
             if plan.update and isinstance(plan.update.entity, TableEntry):
                 call_count += len(plan.update.entity.calls)
@@ -218,12 +222,21 @@ async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], p
         if call_count > MOST_CALLS_IN_A_BATCH:
             most = f"The weights in a batch may add up to {MOST_CALLS_IN_A_BATCH}."
             raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
+        if match_words > MAX_MATCH_WORDS:
+            raise GRPCError(Status.RESOURCE_EXHAUSTED, TOO_MANY_KEYS)
         await pace.step()
     if batch.is_atomic and len(updates) > 1 and any(map(_sets_value_set, batch.plans.values())):
         raise GRPCError(Status.UNIMPLEMENTED, "An atomic batch that sets a value set can do nothing else.")
     if batch.is_atomic and any(map(_sets_cells, batch.plans.values())):
         raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
     return batch
+
+
+def _match_words(pipeline: Pipeline, message: object) -> int:
+    """Count the words of the match that an entity has, if it is a row or names one."""
+    entry = getattr(message, "table_entry", message)
+    table = pipeline.tables.get(entry.table_id) if isinstance(entry, p4r.TableEntry) else None
+    return table.signature.match_words if table else 0
 
 
 def _counter_writes(batch: _Batch) -> list[arrays.CounterWrite]:

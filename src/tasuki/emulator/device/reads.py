@@ -54,9 +54,8 @@ async def answer(device: Device, query: Query) -> bytes:
     match query:
         case externs.InventoryQuery():
             return msgspec.json.encode(await device.inventory())
-        case externs.CountersQuery(segment, only):
-            running = device.tables.segment(segment).engine
-            return msgspec.json.encode(running.counters() if only is None else running.some_counters(only))
+        case externs.CountersQuery():
+            return await _counters(device, query)
         case externs.RegisterQuery() | externs.OwnerQuery():
             return externs.pack(_next_page(device, query))
         case externs.CaptureQuery():
@@ -85,6 +84,14 @@ async def answer(device: Device, query: Query) -> bytes:
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
         case externs.PacketInOrder(deployment, wait_s):
             return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
+
+
+async def _counters(device: Device, query: externs.CountersQuery) -> bytes:
+    """One may take half a second, so each round of the event loop answers one at most."""
+    async with device.counters_turn:
+        await asyncio.sleep(0)
+        running, only = device.tables.segment(query.segment).engine, query.only
+        return msgspec.json.encode(running.counters() if only is None else running.some_counters(only))
 
 
 def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:

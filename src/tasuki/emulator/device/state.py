@@ -86,6 +86,7 @@ class Device:
         self._rejected: str | None = None
         self._rejected_revision = 0
         self._changing = asyncio.Lock()
+        self.counters_turn = asyncio.Lock()
         self._outage: asyncio.Task[None] | None = None
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0

@@ -2,7 +2,8 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Query
+from fastapi import APIRouter, Query, Response
+from fastapi.responses import StreamingResponse
 
 from tasuki import api
 from tasuki.control import inspection
@@ -23,10 +24,11 @@ async def get_graph(name: str, context: Context) -> api.Graph:
     return await inspection.graph(context.leader, context.situation, context.find(name), context.tenant)
 
 
-@router.get("/counters")
-async def read_counters(name: str, context: Context) -> api.Counters:
+@router.get("/counters", response_model=api.Counters)
+async def read_counters(name: str, context: Context) -> Response:
     """The program's own counters, read from the switches now."""
-    return await inspection.read_counters(context.leader, context.find(name))
+    chunks = await inspection.read_counters(context.leader, context.find(name))
+    return StreamingResponse(chunks, media_type="application/json")
 
 
 @router.get("/registers")
