@@ -6,7 +6,7 @@ committed, so a drain and another tenant's edit waited for good.
 **Cause.** Only the switch knew its limit.
 
 **Fix.** The leader now turns such a write down before it is stored, and a switch has far more room than the leader lets
-a tenant fill. A feed that failed for some other reason would still keep its generation from being committed.
+a tenant fill. A feed that fails for some other reason is [another bug](bug-a-failing-feed-held-everyone.md).
 
 **Test.** `tests/writes/test_large_groups.py`.
 

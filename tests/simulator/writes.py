@@ -206,7 +206,7 @@ class WritingLeader(Leader):
 
     def follow(self) -> None:
         self.writer.follow(self.situation(self.world.now_s))
-        self._observer.hear_of_writes(self.lagging())
+        self._observer.hear_of_writes(self.lagging(), self.writer.failing)
 
     def lagging(self) -> frozenset[int]:
         return self.writer.lagging

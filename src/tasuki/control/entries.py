@@ -405,6 +405,10 @@ class Entries:
         return self._writer.lagging
 
     @property
+    def failing(self) -> frozenset[str]:
+        return self._writer.failing
+
+    @property
     def is_behind(self) -> bool:
         """Whether a switch has writes that the store lacks."""
         return self._writer.is_behind

@@ -51,7 +51,8 @@ class Feed(msgspec.Struct, frozen=True, array_like=True):
 class Fed(msgspec.Struct, frozen=True, array_like=True):
     """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`.
 
-    With a `next_piece`, it has applied nothing yet, and only asks for that.
+    With a `next_piece`, it has applied nothing yet, and only asks for that. If it `has_failed`, it could not
+    apply the feed, and says nothing else.
     """
 
     number: int
@@ -61,6 +62,7 @@ class Fed(msgspec.Struct, frozen=True, array_like=True):
     stamp: int
     tables: tuple[str, ...] = ()
     next_piece: int | None = None
+    has_failed: bool = False
 
 
 def piece_of(feed: Feed, piece: int) -> Feed:

@@ -53,6 +53,8 @@ class Observed:
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
     lagging: frozenset[int] = frozenset()
     """The pending generations whose hosts have yet to catch up with the writes to their entries."""
+    failing: frozenset[str] = frozenset()
+    """The deployments with a write that one of their switches cannot apply."""
     faultless: Mapping[int, frozenset[str]] = field(default_factory=dict)
     """For each generation, the live nodes that hold it and have seen nothing go wrong with it."""
     troubled: frozenset[int] = frozenset()
@@ -117,6 +119,7 @@ class Observer:
         self._news = 0
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
+        self._failing: frozenset[str] = frozenset()
         self._snapshot: Observed | None = None
 
     def observed(self) -> Observed:
@@ -139,6 +142,7 @@ class Observer:
                 latest_revision=self._latest_revision,
                 is_outranked=self._is_outranked,
                 lagging=self._lagging,
+                failing=self._failing,
             )
         return self._snapshot
 
@@ -193,10 +197,10 @@ class Observer:
         self._dead.add(node)
         self._snapshot = None
 
-    def hear_of_writes(self, lagging: frozenset[int]) -> None:
-        if lagging != self._lagging:
-            self._news += bool(self._lagging - lagging)
-            self._snapshot, self._lagging = None, lagging
+    def hear_of_writes(self, lagging: frozenset[int], failing: frozenset[str]) -> None:
+        if (lagging, failing) != (self._lagging, self._failing):
+            self._news += bool(self._lagging - lagging) or failing != self._failing
+            self._snapshot, self._lagging, self._failing = None, lagging, failing
 
     def hear_of_later_leader(self) -> None:
         self._snapshot, self._is_outranked = None, True

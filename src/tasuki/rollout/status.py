@@ -10,7 +10,7 @@ from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Maintenance, Node, Release
-from tasuki.rollout.switches import may_carry_unheard
+from tasuki.rollout.switches import held_by_failing_writes, may_carry_unheard
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,9 +48,9 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
             blocked[switch] = node.recalled
         elif is_standing and any(_is_lasting(situation, reason, node, request) for reason in node.blocked):
             blocked[switch] = node.blocked
-        elif (reasons := may_carry_unheard(situation, switch)) or (
-            node.admin_state is AdminState.DRAINING and (reasons := kept_open_unheard(situation, switch))
-        ):
+        elif (
+            reasons := may_carry_unheard(situation, switch) or held_by_failing_writes(situation, switch)
+        ) or (node.admin_state is AdminState.DRAINING and (reasons := kept_open_unheard(situation, switch))):
             blocked[switch] = reasons
     if len(drained) == len(request.switches):
         return MaintenanceProgress("ready", tuple(drained), {})

@@ -59,6 +59,10 @@ def advance(situation: Situation) -> None:
     to_collect, worthwhile = _being_collected(situation), fairness.without_waiting(situation, wanted)
     to_restart = restarts.due(situation)
     for switch in situation.switches_in(AdminState.DRAINING):
+        if situation.up(switch) and (reasons := held_by_failing_writes(situation, switch)):
+            _block(situation, switch, reasons)
+            situation.transition(switch, Cause.RELEASED)
+            continue
         if switch in maintained:
             if switch not in maybe_needed and _is_empty(situation, switch):
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
@@ -134,6 +138,18 @@ def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
     if situation.up(switch) or switch in situation.state.may_drop():
         return ()
     return generations.out_of_reach(situation, switch)
+
+
+def held_by_failing_writes(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch cannot be emptied, if a deployment crosses it whose detour would stay lagging."""
+    state = situation.state
+    for name in sorted(situation.observed.failing & state.deployments.keys()):
+        deployment, current = state.deployments[name], state.current(name)
+        if current and deployment.target is not None and switch in current.routing.lasting:
+            message = f"{deployment.name} cannot move, since a switch fails to apply a write to its entries."
+            remedy = "Mend what that switch's log names, or delete the deployment."
+            return (Reason("writes", message, subjects=(deployment.name,), remedy=remedy),)
+    return ()
 
 
 def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
@@ -544,6 +560,9 @@ def _try_claiming(
     Returns the draft, any reasons against it, and the deployment that they concern unless it went first.
     """
     trial = situation.draft()
+    for switch in filter(situation.up, switches):
+        if held := held_by_failing_writes(situation, switch):
+            return trial, held, None
     for switch in switches:
         trial.transition(switch, Cause.CLAIMED)
         trial.update_node(switch, blocked=())

@@ -47,6 +47,7 @@ class _Host:
     floor: int = 0
     has_answered: bool = False
     has_seen_the_end: bool = False
+    has_failed: bool = False
     under_way: Feed | None = None
     piece: int = 0
     sent_s: float = 0.0
@@ -108,6 +109,11 @@ class Feeding:
         return [number for number, audience in self._audiences.items() if audience.is_lagging]
 
     @property
+    def is_failing(self) -> bool:
+        """Whether a host could not apply its last feed. New routes to such a one would stay `lagging`."""
+        return any(host.has_failed for each in self._audiences.values() for host in each.hosts.values())
+
+    @property
     def generations(self) -> list[Generation]:
         """Those that packets may enter, now or soon."""
         return [audience.generation for audience in self._audiences.values()]
@@ -166,11 +172,14 @@ class Feeding:
         host = audience.hosts.get((node, fed.segment)) if audience else None
         if audience is None or host is None or host.under_way is None or host.under_way.number != fed.number:
             return
+        if fed.has_failed:  # It is sent again when its time is up.
+            host.has_failed = True
+            return
         if fed.next_piece is not None:
             if fed.next_piece != host.piece:  # Or else it answers a repeat, and that piece is on its way.
                 host.piece, host.retry_s = fed.next_piece, -math.inf
             return
-        feed, host.under_way = host.under_way, None
+        feed, host.under_way, host.has_failed = host.under_way, None, False
         if feed.after is None:
             self._begin(host, fed, audience.log)
         elif fed.through < feed.after:

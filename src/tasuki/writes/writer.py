@@ -86,6 +86,7 @@ class Writer:
         self._not_live: defaultdict[str, list[_Waiter]] = defaultdict(list)
         self._to_save: dict[str, None] = {}
         self._to_feed: dict[str, None] = {}
+        self._failing: set[str] = set()
         self._to_delete: StoreChanges = {}
         self._deleted: deque[tuple[float, DeploymentWrites]] = deque()
         """The receipts of deployments that are gone, and since when. They are kept as long as any."""
@@ -105,6 +106,15 @@ class Writer:
     def lagging(self) -> frozenset[int]:
         """The pending generations that must not be committed yet. None enters this set but at its birth."""
         return frozenset(number for each in self._deployments.values() for number in each.feeding.lagging)
+
+    @property
+    def failing(self) -> frozenset[str]:
+        """The deployments with a write that one of their switches cannot apply."""
+        self._failing = {name for name in self._failing & self._deployments.keys() if self._is_failing(name)}
+        return frozenset(self._failing)
+
+    def _is_failing(self, deployment: str) -> bool:
+        return self._deployments[deployment].feeding.is_failing
 
     def awaits_a_host(self, deployment: str) -> bool:
         """Say whether it is too early in the term to know that the store has all of a deployment's writes."""
@@ -188,6 +198,8 @@ class Writer:
     def hear(self, node: str, fed: Fed) -> None:
         if writes := self._owners.get(fed.generation):
             writes.feeding.hear(node, fed)
+            if fed.has_failed:
+                self._failing.add(writes.id)
             self.is_behind |= writes.feeding.is_ahead
             self._to_feed[writes.id] = None
 

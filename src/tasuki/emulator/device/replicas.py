@@ -82,11 +82,14 @@ class Replicas:
 
     def _step(self, replica: engine.Replica) -> None:
         queue = self._queues[replica]
+        job = queue[0]
         try:
-            if fed := next(queue[0].steps):
-                queue.popleft().answer(fed)
+            fed = next(job.steps)
         except Exception:
-            log.exception("a feed was not applied", generation=queue.popleft().generation)
+            log.exception("a feed was not applied", generation=job.generation)
+            fed = Fed(job.number, job.generation, job.segment, 0, 0, has_failed=True)
+        if fed:
+            queue.popleft().answer(fed)
         if queue:
             asyncio.get_running_loop().call_soon(self._step, replica)
         else:

@@ -1,0 +1,86 @@
+"""A write that a switch cannot apply keeps its own deployment where it is, and leaves no other waiting."""
+
+from types import SimpleNamespace
+
+from structlog.testing import capture_logs
+
+from tasuki.emulator.device.replicas import Replicas
+from tasuki.forwarding.feeds import take_feed
+from tasuki.rollout import hosts_of, intent
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_drains_end import ask_for, progress_of
+from tests.simulator.writes import Replica, WritingWorld
+
+
+class Failing(Scenario, WritingWorld):
+    """Its switches' real queues take the feeds, and those of deployment `a` fail while it `is_failing`."""
+
+    is_failing = is_slow = False
+
+    def _deliver_feeds(self) -> None:
+        feeds, self.feeds = [] if self.is_slow else self.feeds, []
+        for node, feed, sender in feeds:
+            machine = self.wiring.processes[node].machine
+            runner = machine.runner(feed.generation, feed.segment)
+            if runner and self.is_failing and feed.records and runner.binding.segment.startswith("a:"):
+                sender.writer.hear(node, answer_of_a_switch_that_fails(feed))
+            elif runner:
+                *_, fed = take_feed(feed, runner)
+                sender.writer.hear(node, fed)
+
+
+class FullReplica(Replica):
+    def apply(self, record):
+        raise MemoryError
+
+
+def answer_of_a_switch_that_fails(feed):
+    runner, answers = SimpleNamespace(replica=FullReplica(()), stamp=0), []
+    runner.replica.through = feed.after
+    with capture_logs():
+        Replicas(SimpleNamespace(runner=lambda *_: runner)).feed(feed, answers.append)
+    [answer] = answers
+    return answer
+
+
+def with_a_write_that_fails(*, is_slow: bool = False) -> Failing:
+    cluster = Failing()
+    cluster.deploy("a", "xy")
+    cluster.deploy("b", "z")
+    cluster.is_failing, cluster.is_slow = True, is_slow
+    cluster.leader.write("a", {("repeated", 0): 1})
+    cluster.leader.writer._unsaved.clear()  # Its caller has given up.
+    cluster.leader.asked.clear()
+    cluster.wait(1)
+    return cluster
+
+
+def test_a_drain_is_blocked_and_says_why_until_the_write_is_applied():
+    cluster = with_a_write_that_fails()
+    ask_for(cluster, "m", [switch := hosts_of(cluster.situation, cluster.deployment("a"))[0]])
+    cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=10)
+    assert [(each.code, each.subjects) for each in progress_of(cluster, "m").blocked[switch]] == [
+        ("writes", ("a",))
+    ]
+    cluster.wait(5)
+    cluster.is_failing = False
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=60)
+    cluster.expect_nothing_lost()
+
+
+def test_a_drain_goes_ahead_once_the_deployment_is_deleted():
+    cluster = with_a_write_that_fails()
+    ask_for(cluster, "m", [hosts_of(cluster.situation, cluster.deployment("a"))[0]])
+    cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=10)
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "operator")
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")
+
+
+def test_anothers_edit_goes_live_on_other_switches():
+    """Its switches are already draining when the failure comes to be known."""
+    cluster = with_a_write_that_fails(is_slow=True)
+    assert cluster.submit("b", "w") is None
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    cluster.is_slow = False
+    cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=60)
