@@ -369,7 +369,10 @@ def request_maintenance(
     before = state.maintenance.get(name)
     created_s = before.created_s if before else situation.now_s
     ends = tuple(dict.fromkeys((min(link), max(link)) for link in links))
-    state.maintenance[name] = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s, ends)
+    claimed = tuple(sorted(_claimed_with_no_leave(state).intersection(switches))) if allow_drops else ()
+    state.maintenance[name] = Maintenance(
+        tuple(dict.fromkeys(switches)), allow_drops, created_s, ends, claimed
+    )
     for deployment in given.state.deployments.values():
         if deployment.stuck:
             situation.update_deployment(deployment, stuck=(), stuck_release=None)
@@ -409,6 +412,21 @@ def follow_maintenance(before: State, situation: Situation) -> None:
             situation.transition(switch, Cause.RELEASED)
 
 
+def _on_leave(state: State) -> set[str]:
+    """Return the switches that may owe their grant to a leave to drop packets."""
+    switches: set[str] = set()
+    for request in state.maintenance.values():
+        if request.allow_drops:
+            switches |= set(request.switches).difference(request.claimed_before)
+    return switches
+
+
+def _claimed_with_no_leave(state: State) -> set[str]:
+    away = AdminState.DRAINING, AdminState.DRAINED
+    harmless = state.under_maintenance().difference(_on_leave(state))
+    return {switch for switch in harmless if state.node(switch).admin_state in away}
+
+
 def _withdraw_leave(before: State, situation: Situation) -> None:
     """Take back the switches that are no longer asked for, or were granted on a leave to drop packets.
 
@@ -416,7 +434,7 @@ def _withdraw_leave(before: State, situation: Situation) -> None:
     """
     state = situation.state
     stranded = [reason for each in state.generations.values() for reason in each.routing.stranded]
-    withdrawn = (before.may_drop() - state.may_drop()) & state.requested()
+    withdrawn = (_on_leave(before) - _on_leave(state)) & state.requested()
     for switch in sorted(withdrawn) if stranded else ():
         if situation.admin_state(switch) is not AdminState.IN_SERVICE:
             message = f"Drops are no longer allowed, so {switch} must return. {stranded[0].message}"

@@ -326,6 +326,8 @@ class Maintenance:
     allow_drops: bool
     created_s: float
     links: tuple[tuple[str, str], ...] = ()
+    claimed_before: tuple[str, ...] = ()
+    """Those of its switches that had been claimed with no leave to drop when it was given that leave."""
 
 
 @dataclass(frozen=True, slots=True)
