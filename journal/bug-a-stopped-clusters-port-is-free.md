@@ -7,7 +7,8 @@ still polls it with a token, such as Prometheus or an open page, would send that
 
 **What was tried.** The supervisor holds the port while it runs, and Tasuki's own clients ask the kernel who listens
 ([the first bug](bug-a-stranger-got-the-operators-token.md)). Other programs cannot be made to ask. TLS on one machine would
-close the gap, but every client would then need the authority, and that was not done.
+close the gap, but every client would then need the authority, and that was not done. Nothing short of TLS can do:
+a port is held only by a process, and a program that sends its token first cannot be warned.
 
 **Test.** `tests/cluster/test_impostors.py`, where it is expected to fail.
 

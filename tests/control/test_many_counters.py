@@ -4,9 +4,13 @@ import asyncio
 import json
 from types import SimpleNamespace
 
+import pytest
+
 from tasuki import api
 from tasuki.control.inspection import arrays
+from tasuki.control.p4runtime.batches import MOST_COUNTER_CELLS
 from tasuki.emulator.device import reads
+from tasuki.rollout import Totals
 from tasuki.rollout.counters import set_counters
 from tasuki.wire.p4runtime.externs import CountersQuery
 from tests.rollout.test_custody import counting_cluster
@@ -55,3 +59,20 @@ async def test_a_switch_answers_one_query_for_counters_in_each_round_of_its_loop
         await asyncio.sleep(0)
     assert order.count("read") == 8
     assert "read read" not in " ".join(order)
+
+
+@pytest.mark.xfail(reason="a deployment's counts are one record, which one step of the leader changes whole")
+async def test_no_step_clears_more_cells_than_a_batch_may_set():
+    situation, changed = counting_cluster().situation, []
+    held = dict.fromkeys(range(MOST_COUNTER_CELLS + 1), (1, 64))
+    situation.state.totals["a"] = Totals(counters={"c": held})
+
+    async def change(decide):
+        before, after = (each.totals["a"].counters["c"] for each in (situation.state, decide(situation)))
+        changed.append(sum(count != after[cell] for cell, count in before.items()))
+
+    counts, deployment = arrays.Counts({"c": held}, {}, (), ()), situation.state.deployments["a"]
+    await arrays.write_counters(
+        SimpleNamespace(change=change), deployment, counts, [arrays.CounterWrite("c", None)]
+    )
+    assert max(changed) <= MOST_COUNTER_CELLS
