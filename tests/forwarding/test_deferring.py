@@ -121,6 +121,17 @@ def test_packets_that_would_hold_a_drain_up_for_good_are_given_up_and_counted():
     assert switch.machine.counts()["slow"] == {"hold_overflow": packets - len(switch.sent)}
 
 
+def test_several_slow_deployments_hold_a_drain_up_no_longer_than_one():
+    switch, packet_s = Switch(), 0.1
+    for generation, tag in [(1, SLOW), (2, FAST)]:
+        switch.machine.runner(generation, 0)._packet_s = packet_s
+        switch.receive(tag, range(round(MOST_DEFERRED_S / packet_s)))
+    while switch.machine.needs_turn:
+        switch.machine.next_turn()
+        switch.send()
+    assert MOST_DEFERRED_S < switch.cpu_s < MOST_DEFERRED_S + 1
+
+
 def test_one_deployments_holds_leave_room_for_anothers():
     switch = Switch()
     switch.receive(SLOW, range(100))

@@ -1,6 +1,5 @@
 """The life of an awake entry: holding its packets, passing register writes on, and closing."""
 
-import math
 from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Ingress, Resume, Run
@@ -95,9 +94,7 @@ class Closing:
             self.account()
             # Entries share their segment's time, so each must go first in its turn.
             vertices = vertices[1:] + vertices[:1]
-        for vertex in self._traffic.deferring:
-            if vertex.deferred_from_s == math.inf:
-                vertex.deferred_from_s = vertex.generation.run_s
+        self._traffic.time_deferrals()
         self.examine(vertices)
 
     def receive_close(self, neighbour: str, vertex: Vertex, close: Close) -> None:

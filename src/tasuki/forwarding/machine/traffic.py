@@ -47,7 +47,8 @@ from tasuki.p4 import PASS_PORT
 MOST_HELD_BYTES = 256 << 20
 """For one deployment. See `has_room`."""
 MOST_DEFERRED_S = 30.0
-"""An entry that has run so long without catching up gives its packets up. They would hold up every drain."""
+"""An entry gives its packets up if it has not caught up while its node's segments, all together, have run so
+long. They would hold up every drain."""
 # About what it takes to move a packet.
 _PACKET_S = 5e-8
 # A node that ran a long hold all at once would fall silent, and be fenced.
@@ -133,8 +134,9 @@ class Traffic:
         # By VNI, or for a CPU port, which has none, by its deployment.
         self._entrances: dict[int | str, Vertex] = {}
         self.held_bytes: Counter[str] = Counter()
-        # The entries that hold packets for want of processor time.
-        self.deferring: dict[Vertex, None] = {}
+        # The entries that hold packets for want of processor time, and what `_run_s` was when each began to.
+        self.deferring: dict[Vertex, float] = {}
+        self._run_s = 0.0
         self._samplers: dict[str, Sampler] = {}
 
     @property
@@ -211,7 +213,7 @@ class Traffic:
             self.uncounted = self.unstamped = True
         self._note_held(vertex, -turn_bytes)
         self.sort_output()
-        while held and vertex.deferred_s > MOST_DEFERRED_S:
+        while held and self._run_s - self.deferring.get(vertex, math.inf) > MOST_DEFERRED_S:
             self._note_held(vertex, -len(held[-1].records))
             self._count_out(vertex.tag, "hold_overflow", held.pop().packets)
         if held or vertex in self.deferring:
@@ -234,8 +236,14 @@ class Traffic:
             vertices[vertex] = None
         for vertex in vertices:
             if vertex not in self.deferring:
-                vertex.deferred_from_s, self.deferring[vertex] = math.inf, None
+                vertex.deferred_from_s = self.deferring[vertex] = math.inf
             self._set_holding(vertex)
+
+    def time_deferrals(self) -> None:
+        """Starts the clocks of the entries that have begun to defer. Counts must be up to date."""
+        for vertex in self.deferring:
+            if vertex.deferred_from_s == math.inf:
+                vertex.deferred_from_s, self.deferring[vertex] = vertex.generation.run_s, self._run_s
 
     def _note_held(self, vertex: Vertex, size_bytes: int) -> None:
         self.held_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
@@ -507,6 +515,7 @@ class Traffic:
                 self.counts[self.vertices[tag].generation.routes.deployment]["entered"] += count
                 self.vertices[tag].generation.recent_work_s += count * _PACKET_S
             elif event == Event.RUN_US:
+                self._run_s += count / 1e6
                 self.vertices[tag].generation.run_s += count / 1e6
                 self.vertices[tag].generation.recent_work_s += count / 1e6
             elif event == Event.REPLICATED:
