@@ -149,6 +149,19 @@ async def test_an_undo_that_waited_behind_a_deletion_does_not_bring_the_deployme
     assert app.leader.state.named("app") is None
 
 
+async def test_a_resume_lets_no_held_version_serve_ahead_of_an_edit_that_began_under_the_pause(app):
+    """That edit goes on with the registers of the version that serves, which the held one might replace."""
+    await app.put(PLAIN.keys())
+    await app.http.post(f"{PATH}/pause")
+    editing = await app.begin(app.put(NO_OLD_RULE.keys()))
+    resuming = await app.let_in(app.http.post(f"{PATH}/resume"))
+    was_still_paused = app.leader.state.named("app").paused
+    app.go_on()
+    assert ((await editing).status_code, (await resuming).status_code) == (200, 204)
+    assert was_still_paused
+    assert not app.leader.state.named("app").paused
+
+
 async def test_an_edit_keeps_the_value_set_that_the_edit_ahead_of_it_fills(app):
     await app.put(externs.KEYS | {"entries": special_kinds(1)})
     filling = await app.begin(app.put(externs.KEYS | {"entries": special_kinds(2), "keep_entries": True}))

@@ -159,7 +159,9 @@ async def _set_paused(switch: Switch, repeatable: Repeatable | None, *, paused: 
     keyed = None
     if repeatable:
         keyed = repeats.Keyed(author, f"{deployment.id} {repeatable.name} pause", repeatable.request)
-    await switch.leader.change(partial(repeats.once, keyed, decide))
+    change = partial(switch.leader.change, partial(repeats.once, keyed, decide))
+    # An edit that began under the pause takes over the registers of the version that serves.
+    await (change() if paused else switch.leader.in_edit_turn(deployment.name, change))
 
 
 async def _until_live(switch: Switch, version: int) -> None:

@@ -1,5 +1,7 @@
 """Reading, pausing and deleting deployments."""
 
+from functools import partial
+
 from fastapi import APIRouter, Response
 
 from tasuki import api
@@ -71,8 +73,10 @@ async def pause_rollout(name: str, context: Context) -> None:
 
 @router.post("/{name}/resume", status_code=204)
 async def resume_rollout(name: str, context: Context) -> None:
-    """Roll out the latest version."""
-    await _set_paused(context, name, paused=False)
+    """Roll out the latest version. It waits for edits that are under way, which count on the pause."""
+    resume = partial(_set_paused, context, name, paused=False)
+    known = context.state.named(context.full_name(name))
+    await (context.leader.in_edit_turn(known.name, resume) if known else resume())
 
 
 async def _set_paused(context: RequestContext, name: str, *, paused: bool) -> None:
