@@ -389,11 +389,13 @@ def test_a_standby_that_once_took_over_gets_its_idle_owners_cells_again():
     assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
 
 
-@pytest.mark.xfail(reason="A standby stands in for a silent owner, and lacks its latest writes.", strict=True)
-def test_no_write_is_lost_when_the_owner_is_only_paused():
+@pytest.mark.xfail(reason="A standby lacks what its owner wrote while they were cut apart.", strict=True)
+def test_no_write_is_lost_when_the_owner_is_cut_off_from_its_standby_and_then_from_all():
     scene = Scene(stateful(1, "b"))
+    scene.cut("b", "d")
     scene.traffic(10)
     scene.run()
+    scene.tick_all()
     scene.paused.add("b")
     for neighbour in scene.nodes["b"].link_numbers:
         scene.cut(neighbour, "b")

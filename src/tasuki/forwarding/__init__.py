@@ -28,6 +28,7 @@ from tasuki.forwarding.machine import (
     Notice,
     Outbox,
     Rewritten,
+    StandbyRoute,
     TooBig,
     check_routes,
 )
@@ -87,6 +88,7 @@ __all__ = [
     "Rewritten",
     "Run",
     "SenderRule",
+    "StandbyRoute",
     "TooBig",
     "cell_words",
     "cells_in_a_page",

@@ -5,6 +5,8 @@ import msgspec
 from tasuki.forwarding.node import NodeRoutes
 
 Stamp = tuple[int, int]
+STAMP_STEP = 1 << 16
+"""What a node adds to a stamp's second part. The numbers in between are for its datapath's early writes."""
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import multiprocessing
 import os
+import select
 import signal
 import time
 from collections import Counter
@@ -15,7 +16,7 @@ from tasuki.forwarding import NO_DEPLOYMENT, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
 from tests.support.process_probes import process_probe_of
-from tests.support.waiting import until
+from tests.support.waiting import PATIENCE_S, eventually, until
 
 
 def counts_are_exact(packets):
@@ -51,6 +52,28 @@ async def test_the_standby_carries_on_the_count_of_a_killed_owner(start_rig, one
     await rig.traffic(40)
     assert counts_are_exact(await rig.all_delivered())
     assert rig.progress(1)["d"].took_over == {COUNT.id}
+
+
+async def test_the_standby_has_the_writes_of_every_packet_that_has_left_an_owner_which_then_freezes(
+    start_rig,
+):
+    rig = await start_rig()
+    await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
+    await rig.traffic(8)
+    await rig.all_delivered()
+    standby = rig.nodes["d"]
+    # Nothing is awaited from here on, so the owner has no tick. Only the datapaths run.
+    for _ in range(3):
+        rig.send(Packet(0, rig.sent).frame())
+        assert select.select([rig.host], [], [], PATIENCE_S)[0]
+        rig.host.recv(65535)
+
+    def count_at_standby():
+        with standby.exclusive():
+            return standby.cells(COUNT.id)[0]
+
+    with rig.stopped("b"):
+        eventually(lambda: count_at_standby() == 4)
 
 
 @pytest.fixture

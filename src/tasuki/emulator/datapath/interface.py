@@ -1,6 +1,7 @@
 """What a node asks of a datapath, and what it is told. Links have the numbers that the machine gave them."""
 
 import enum
+from mmap import mmap
 from typing import NamedTuple, Protocol
 
 
@@ -32,6 +33,8 @@ class Upcall(enum.IntEnum):
     """
     WRITES = 12
     """The body is register writes that end here, or could not be passed on at once."""
+    EARLY_WRITES = 13
+    """Likewise. Those that end here wait until Python looks for another reason."""
 
 
 class TrafficClass(enum.IntEnum):
@@ -93,6 +96,15 @@ class Datapath(Protocol):
         """Raises OSError if the session has died."""
 
     def probe(self, link: int, /) -> None: ...
+
+    # Exports
+
+    def add_export(
+        self, key: int, link: int, tag: int, subject: bytes, values: mmap, marks: mmap, value_bytes: int, /
+    ) -> None:
+        """Sends the changes of some `Cells` ahead of the packets that made them, numbered from 1."""
+
+    def remove_export(self, key: int, /) -> None: ...
 
     # Hosts
 

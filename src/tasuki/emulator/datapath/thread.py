@@ -9,7 +9,9 @@ import os
 import select
 import threading
 import weakref
+from mmap import mmap
 
+from tasuki.emulator.datapath.exports import Export
 from tasuki.emulator.datapath.hosts import Intake, Policer, deliver
 from tasuki.emulator.datapath.interface import Rate, Upcall
 from tasuki.emulator.datapath.links import WATCH, Link
@@ -28,6 +30,7 @@ class PythonDatapath:
         self._intakes: dict[int, Intake] = {}
         self._policers: dict[int, Policer] = {}
         self._deliveries: dict[int, tuple[int, int]] = {}
+        self._exports: dict[int, Export] = {}
         self._watch_at = math.inf
         self._wake_on = 0
         self._stopping = False
@@ -57,6 +60,7 @@ class PythonDatapath:
 
     def unlock(self, wake_on: int, /) -> None:
         self._wake_on = wake_on
+        self._send_early_writes()
         self._give_lock()
         os.eventfd_write(self._nudge, 1)
 
@@ -107,6 +111,7 @@ class PythonDatapath:
                 intake.serve()
         self._watch_links()
         shared.read_clock()  # Segments take time, and a neighbour is trusted only if it was heard lately.
+        self._send_early_writes()
         self._empty_outlets()
 
     def is_behind(self) -> bool:
@@ -179,6 +184,20 @@ class PythonDatapath:
 
     def probe(self, link: int, /) -> None:
         self._links[link].probe()
+
+    # Exports
+
+    def add_export(
+        self, key: int, link: int, tag: int, subject: bytes, values: mmap, marks: mmap, value_bytes: int, /
+    ) -> None:
+        self._exports[key] = Export(self._links[link], tag, subject, values, marks, value_bytes)
+
+    def remove_export(self, key: int, /) -> None:
+        self._exports.pop(key, None)
+
+    def _send_early_writes(self) -> None:
+        for export in self._exports.values():
+            export.send(self._shared.now)
 
     # Hosts
 

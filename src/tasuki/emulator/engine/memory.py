@@ -17,10 +17,11 @@ Counts = dict[int, tuple[int, int]]
 """The packets and the bytes of each cell that has counted."""
 
 _HUGE_PAGE_WORDS = (2 << 20) // WORD_BYTES
-_INDEX_BYTES = 4
-_WRITES, _CHANGED, _HEAD_WORDS = range(3)
-_HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
-_DIRTY, _CLEAN = b"\x01", b"\x02"
+INDEX_BYTES = 4
+WRITES, CHANGED, _HEAD_WORDS = range(3)
+HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
+DIRTY, _CLEAN, SENT_EARLY = b"\x01", b"\x02", b"\x03"
+_WRITTEN = _CLEAN, DIRTY, SENT_EARLY
 
 
 def words_for(bits: int) -> int:
@@ -55,6 +56,7 @@ class Cells:
     Cells travel as records of an index and an absolute value, so applying one twice does no harm.
     `values` holds each cell in whole words, least significant first. `marks` holds the write count,
     a flag for any change, and a byte for each cell: never written, dirty, or written and since taken.
+    A dirty cell that the datapath has sent early has a mark of its own, and is still to be taken.
     """
 
     def __init__(self, width_bits: int, size: int) -> None:
@@ -63,33 +65,33 @@ class Cells:
         self.values = zeroed(size * words_for(width_bits))
         self.marks = zeroed(_HEAD_WORDS + -(-size // WORD_BYTES))
         self._head = memoryview(self.marks).cast("Q")
-        self._cell_marks = memoryview(self.marks)[_HEAD_BYTES : _HEAD_BYTES + size]
+        self._cell_marks = memoryview(self.marks)[HEAD_BYTES : HEAD_BYTES + size]
         self._stride = words_for(width_bits) * WORD_BYTES
-        self._value_bytes = -(-width_bits // 8)
+        self.value_bytes = -(-width_bits // 8)
 
     @property
     def writes(self) -> int:
         """How many writes packets have made. Whoever applies another holder's cells sets it to theirs."""
-        return self._head[_WRITES]
+        return self._head[WRITES]
 
     @writes.setter
     def writes(self, count: int) -> None:
-        self._head[_WRITES] = count
+        self._head[WRITES] = count
 
     @property
     def changed(self) -> bool:
         """Whether `take_changes` has anything to give."""
-        return bool(self._head[_CHANGED])
+        return bool(self._head[CHANGED])
 
     @property
     def is_untouched(self) -> bool:
         """Whether no cell has ever been given a value."""
-        return self.marks.find(_DIRTY, _HEAD_BYTES) < 0 and self.marks.find(_CLEAN, _HEAD_BYTES) < 0
+        return all(self.marks.find(mark, HEAD_BYTES) < 0 for mark in _WRITTEN)
 
     @property
     def record_bytes(self) -> int:
         """Records may be cut into several messages at multiples of this."""
-        return _INDEX_BYTES + self._value_bytes
+        return INDEX_BYTES + self.value_bytes
 
     def __getitem__(self, index: int) -> int:
         return int.from_bytes(self._value(index), "little")
@@ -105,14 +107,19 @@ class Cells:
     def next_written(self, start: int, stop: int) -> range:
         """Returns at most a page of these cells, from the first that was ever written. Empty if none was."""
         first = stop = min(stop, self.size)
-        for mark in (_CLEAN, _DIRTY):
-            if (found := self.marks.find(mark, _HEAD_BYTES + max(start, 0), _HEAD_BYTES + first)) >= 0:
-                first = found - _HEAD_BYTES
+        for mark in _WRITTEN:
+            if (found := self.marks.find(mark, HEAD_BYTES + max(start, 0), HEAD_BYTES + first)) >= 0:
+                first = found - HEAD_BYTES
         return range(first, min(stop, first + cells_in_a_page(self.width_bits)))
 
     def copy_of(self, span: range) -> tuple[bytes, bytes]:
         """Returns the marks and the values of some cells, as a `Page` has them."""
-        marks = self._cell_marks[span.start : span.stop].tobytes().replace(_DIRTY, _CLEAN)
+        marks = (
+            self._cell_marks[span.start : span.stop]
+            .tobytes()
+            .replace(DIRTY, _CLEAN)
+            .replace(SENT_EARLY, _CLEAN)
+        )
         return marks, self.values[span.start * self._stride : span.stop * self._stride]
 
     def restore(self, page: Page) -> None:
@@ -127,37 +134,37 @@ class Cells:
         """Sets cells to these little-endian values."""
         records = bytearray()
         for index, value in values.items():
-            records += index.to_bytes(_INDEX_BYTES, "little") + value.ljust(self._value_bytes, b"\0")
+            records += index.to_bytes(INDEX_BYTES, "little") + value.ljust(self.value_bytes, b"\0")
         self.apply(bytes(records))
 
     def records_for(self, indexes: Iterable[int], value: int) -> bytes:
         """Returns the records that give these cells one value."""
-        written = value.to_bytes(self._value_bytes, "little")
-        return b"".join([index.to_bytes(_INDEX_BYTES, "little") + written for index in indexes])
+        written = value.to_bytes(self.value_bytes, "little")
+        return b"".join([index.to_bytes(INDEX_BYTES, "little") + written for index in indexes])
 
     def snapshot(self) -> bytes:
         """Returns records of every cell that was ever written."""
-        return self._collect(_CLEAN, _CLEAN) + self._collect(_DIRTY, _DIRTY)
+        return b"".join(self._collect(mark, mark) for mark in _WRITTEN)
 
     def take_changes(self) -> bytes:
         """Returns records of the cells written or applied since the last call."""
         if not self.changed:
             return b""
-        self._head[_CHANGED] = 0
-        return self._collect(_DIRTY, _CLEAN)
+        self._head[CHANGED] = 0
+        return self._collect(SENT_EARLY, _CLEAN) + self._collect(DIRTY, _CLEAN)
 
     def apply(self, records: bytes, *, replace: bool = False) -> None:
         """Stores the records' values. With `replace`, as for a snapshot, every other cell becomes 0."""
-        if not _native.apply_cells(self.values, self._cell_marks, self._value_bytes, records, replace):
+        if not _native.apply_cells(self.values, self._cell_marks, self.value_bytes, records, replace):
             raise InputError(f"These are not records of {self.size} cells of {self.width_bits} bits.")
-        self._head[_CHANGED] = 1
+        self._head[CHANGED] = 1
 
     def _collect(self, mark: bytes, new_mark: bytes) -> bytes:
-        return _native.collect_cells(self.values, self._cell_marks, self._value_bytes, mark[0], new_mark[0])
+        return _native.collect_cells(self.values, self._cell_marks, self.value_bytes, mark[0], new_mark[0])
 
     def _value(self, index: int) -> bytes:
         start = index * self._stride
-        return self.values[start : start + self._value_bytes]
+        return self.values[start : start + self.value_bytes]
 
 
 class Counters:

@@ -17,6 +17,7 @@ from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
+from tasuki.emulator.node.exports import Exports
 from tasuki.emulator.node.grown import GrownTracer
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
@@ -85,6 +86,7 @@ class Node:
         self._machine = NodeMachine(
             name, fabric, segments=segments, new_cells=Cells, new_loop=lambda _: packet_loop
         )
+        self._exports = Exports(self._machine, self._datapath)
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -422,6 +424,7 @@ class Node:
             self._links.flush()
             if self._machine.settled:
                 break
+        self._exports.follow()
         if self._hosts:
             self._hosts.follow_deliveries()
         if self._machine.counts_moved and not self._has_announced_traffic:

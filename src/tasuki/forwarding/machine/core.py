@@ -7,7 +7,7 @@ dial it, and call `end_session` if that fails.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,7 +23,7 @@ from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
-from tasuki.forwarding.machine.registers import Cells, Registers
+from tasuki.forwarding.machine.registers import Cells, Registers, StandbyRoute
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
     Bind,
@@ -512,6 +512,10 @@ class NodeMachine:
 
     def stamp(self, register_id: str) -> Stamp:
         return self._registers.stamp(register_id)
+
+    def standby_routes(self) -> Iterator[StandbyRoute]:
+        """Says where writes may be sent early, with stamps less than `STAMP_STEP` above the present ones."""
+        return self._registers.standby_routes()
 
     def owns(self, register_id: str, generation: int) -> bool:
         """Says whether a packet of this generation would use these cells here, now."""

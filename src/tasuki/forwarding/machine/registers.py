@@ -15,8 +15,9 @@ from typing import NamedTuple, Protocol
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.messages import Stamp
+from tasuki.forwarding.messages import STAMP_STEP, Stamp
 from tasuki.forwarding.pages import Page
+from tasuki.p4 import is_added
 
 UNUSED: Stamp = (0, 0)
 RESTORED: Stamp = (0, 1)
@@ -39,6 +40,17 @@ class Update(NamedTuple):
     stamp: Stamp
     cells: bytes
     replace: bool
+
+
+class StandbyRoute(NamedTuple):
+    """Where an owner's next writes go. Its standby has been sent all up to `stamp`."""
+
+    neighbour: str
+    tag: int
+    generation: int
+    register: str
+    stamp: Stamp
+    cells: Cells
 
 
 class _Array:
@@ -174,7 +186,7 @@ class Registers:
             if array.register.id in generation.confirmed:
                 continue  # Another `Run` of the same segment has begun already.
             generation.confirmed.add(array.register.id)
-            array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + 1))
+            array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + STAMP_STEP))
             array.cells.take_changes()
             later = [export for export in array.followers if export.generation.number > generation.number]
             array.followers = [*array.exports_to_standby(generation), *later]
@@ -191,8 +203,19 @@ class Registers:
                 generation.took_over.add(array.register.id)
             changes = array.cells.take_changes()
             if epoch > array.stamp[0] or (changes and epoch == array.stamp[0]):
-                array.stamp = (epoch, array.stamp[1] + 1)
+                array.stamp = (epoch, array.stamp[1] + STAMP_STEP)
                 yield from array.updates(changes, replace=False)
+
+    def standby_routes(self) -> Iterator[StandbyRoute]:
+        """Yields one for each of the tenants' registers that this node owns, and can still export."""
+        for array in self._arrays.values():
+            for export in array.followers:
+                generation, action = export.generation, export.entry.action
+                is_owner = array.stamp[0] == 2 * generation.number and not is_added(array.register.name)
+                is_to_standby = isinstance(action, Export) and not action.hand_over
+                if is_owner and is_to_standby and export.is_open and (hop := export.next_hop(0)):
+                    tag, name = generation.routes.first_tags[hop.node] + hop.entry, array.register.id
+                    yield StandbyRoute(hop.node, tag, generation.number, name, array.stamp, array.cells)
 
     def begin_hand_over(self, export: Vertex) -> Iterator[Update]:
         for array in self._arrays_of(export):

@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 
 /* As in tasuki.emulator.datapath.frames. */
-enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME };
+enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME, EARLY_WRITES_FRAME };
 enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, TAG_BYTES = 2 };
 enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20 };
 enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
@@ -202,22 +202,55 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
     return true;
 }
 
+/* Says whether a frame would go at once, and overtake nothing. */
+bool is_clear(Link *link) {
+    return link && link->socket >= 0 && !link->queued && !link->unsent.used;
+}
+
+/* As for excess, that is the credit beyond the link's reserve. */
+static bool can_spare(Datapath *self, Link *link, size_t size_bytes) {
+    usable_credit(self, link);
+    return link->credit.level - Py_MAX(link->reserve_bytes, 0) - link->queued_bytes >= size_bytes;
+}
+
+/* Says whether the link could spare the credit. */
+bool write_early(Datapath *self, Link *link, Frame body) {
+    if (!can_spare(self, link, body.length))
+        return false;
+    link->credit.level -= body.length;
+    return write_frame(self, link, EARLY_WRITES_FRAME, body);
+}
+
 /* Reading */
 
+static const Exit *next_hop_of_writes(Datapath *self, Link *link, Frame body) {
+    if (body.length < TAG_BYTES)
+        return NULL;
+    return loop_next_hop(self->loop, INDEX_IN(self->links, link), body.bytes[0] | body.bytes[1] << 8);
+}
+
 /* Passes register writes along their route, unless they lack credit, or might overtake any that Python holds. */
-static bool relay_writes(Datapath *self, Link *link, Frame body) {
-    if (body.length < TAG_BYTES || link->blocked || self->upcalls.used)
-        return false;
-    const Exit *exit = loop_next_hop(self->loop, INDEX_IN(self->links, link), body.bytes[0] | body.bytes[1] << 8);
+static bool relay_writes(Datapath *self, Link *link, u8 kind, Frame body) {
+    const Exit *exit = next_hop_of_writes(self, link, body);
     Link *next = exit ? find_link(self, exit->outlet) : NULL;
-    if (!next || next->socket < 0 || next->queued || next->unsent.used)
+    if (link->blocked || self->wants_python || !is_clear(next))
         return false;
     usable_credit(self, next);
     if (next->credit.level < body.length)
         return false;
-    u8 head[] = {WRITES_FRAME, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
+    u8 head[] = {kind, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
     next->credit.level -= body.length;
     return write_link(self, next, (Frame){head, sizeof head}, from(body, TAG_BYTES));
+}
+
+/* Those that end here need not wake Python. Those that their next link cannot spare the credit for are left out. */
+static void take_early_writes(Datapath *self, Link *link, Frame body) {
+    const Exit *exit = next_hop_of_writes(self, link, body);
+    Link *next = exit ? find_link(self, exit->outlet) : NULL;
+    if (next && (!can_spare(self, next, body.length) || relay_writes(self, link, EARLY_WRITES_FRAME, body)))
+        return;
+    tell(self, link, EARLY_WRITES, body);
+    self->wants_python |= next != NULL;
 }
 
 static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
@@ -231,8 +264,10 @@ static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     } else if (kind == MESSAGE_FRAME) {
         tell(self, link, MESSAGE, body);
         link->blocked = true;
-    } else if (kind == WRITES_FRAME && !relay_writes(self, link, body))
+    } else if (kind == WRITES_FRAME && !relay_writes(self, link, kind, body))
         tell(self, link, WRITES, body);
+    else if (kind == EARLY_WRITES_FRAME)
+        take_early_writes(self, link, body);
 }
 
 /* Links pass one buffer round, so that it stays in the cache. Only one with something unread keeps it. */
@@ -252,7 +287,7 @@ static void take_frames(Datapath *self, Link *link) {
         u8 kind = rest.bytes[0];
         u32 length;
         memcpy(&length, rest.bytes + 1, sizeof length);
-        if (kind > WRITES_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
+        if (kind > EARLY_WRITES_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
             end_session(self, link);
             return;
         }

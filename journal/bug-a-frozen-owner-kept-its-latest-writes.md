@@ -1,0 +1,26 @@
+# A standby that stood in for a frozen owner lacked its latest writes
+
+**Seen.** A register counted about 800 packets a second, and its owner was stopped for 1.5 or 4 s. In five of six pauses, 17 to 35 numbers came twice, although
+nothing had crashed. The simulator had shown it first, to the developer of the fix for [pauses](bug-pause-erases-registers.md).
+
+**Cause.** An owner sent its writes every 50 ms, and packets did not wait for that.
+
+**Fix.** In each round the datapath sends the cells that have changed, and only then the packets (`emulator/datapath/exports.py`). What a frozen switch has
+sent is in its neighbour's socket, so that needs no acknowledgement. These *early writes* add to the others, and their stamps lie in between, so the protocol's
+rules are as they were. In eight such pauses no number came twice.
+
+| option | why it lost |
+|---|---|
+| No standby stands in for a silent owner | A machine without power is silent too, and its flows would stop. |
+| Python sends the writes, and then the packets | Every batch would pass through Python, on both holders. |
+| Packets wait for an acknowledgement | That adds a round trip, and [does not help in a partition](bug-a-cut-off-standby-lacks-writes.md). |
+| Reserve links for a message with each packet | Deployments that fit today would be refused. |
+
+**What is left.** Early writes are left out where a link has a queue or no capacity to spare, and for some rounds of a register with millions of cells. The standby then
+trails by up to 50 ms, as before. Packets that the owner is running at the instant when it freezes may leave when it wakes, with numbers that the standby has used since.
+
+**Test.** `test_the_standby_has_the_writes_of_every_packet_that_has_left_an_owner_which_then_freezes` in `tests/emulator/node/test_traffic.py`, four in
+`tests/emulator/datapath/test_datapath.py`, and `test_early_writes_never_displace_later_ones` in `tests/simulator/test_registers.py`.
+
+**Cost.** A message for each batch that writes. In one run each of `examples`, on a busy machine, the switches took 0.22 cores for 0.15 at 3,000 packets a second, and 0.67 for 0.65
+at 400,000. It was not measured on `kestrel`.
