@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import NodeReport
+from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.place import Network
 from tasuki.rollout import Deployment, Observed, Situation, State, Totals, accounts, counters
 from tests.rollout.scenario import small_clos
@@ -46,6 +46,19 @@ def test_a_copy_that_had_stopped_counting_loses_nothing(situation):
     idle = NodeReport("first", 2, pipeline=7, idle_counters={SEGMENT: hits(1200)})
     accounts.absorb(situation.state, "s", idle, None, 0.0)
     assert after_a_restart(situation) == Totals(counters=hits(1200))
+
+
+@pytest.mark.parametrize(("had_stopped", "losses"), [(True, 0), (False, 1)])
+def test_routes_that_were_called_off_and_come_just_before_a_reprogramming_are_no_loss(
+    situation, had_stopped, losses
+):
+    state = situation.state
+    if had_stopped:
+        accounts.absorb(state, "s", NodeReport("first", 2, pipeline=7), None, 0.0)
+    situation.update_node("s", pipeline=Pipeline(9, ()))
+    accounts.absorb(state, "s", replace(COUNTING, sequence=3), None, 0.0)
+    accounts.absorb(state, "s", NodeReport("first", 4, pipeline=9), None, 0.0)
+    assert state.totals.get("a", Totals()).counter_losses == losses
 
 
 @pytest.mark.parametrize("is_read_again", [True, False])

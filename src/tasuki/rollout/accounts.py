@@ -10,6 +10,7 @@ from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT, NodeReport, Phase
 from tasuki.rollout.counters import retire_pipeline
+from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Generation, State, Tally, Totals
 from tasuki.rollout.totals import add_to_totals, is_kept
@@ -60,7 +61,7 @@ def absorb(
         elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
         closed=tuple(sorted(closed)),
         left=tuple(sorted(left)),
-        counting=report.counting,
+        counting=_counting(state, node, tally, report),
         strays=report.strays if report.has_left else {},
     )
 
@@ -93,6 +94,18 @@ def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -
                 add_to_totals(state, deployment.id, counts={"entered": packets, "no_path": packets})
     if unclaimed:
         add_to_totals(state, NO_DEPLOYMENT, counts={"unknown_vni": sum(unclaimed.values())})
+
+
+def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:
+    """Return the segments that may be counting. On a switch that was found empty, none can have begun to.
+
+    It may still install routes that had been called off by then. It reports those, and no packet takes them.
+    """
+    node = state.node(switch)
+    was_emptied = node.pipeline.number > report.pipeline or node.admin_state is AdminState.DRAINED
+    if was_emptied and (report.boot, report.pipeline) == (tally.boot, tally.pipeline):
+        return tuple(segment for segment in report.counting if segment in tally.counting)
+    return report.counting
 
 
 def with_latest_counts(given: State, observed: Observed) -> State:
