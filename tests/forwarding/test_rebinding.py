@@ -60,6 +60,38 @@ def test_an_owner_that_returns_leaves_the_registers_to_the_standby_that_took_ove
     assert scene.nodes["b"].cells(COUNT.id).values == cells_of_the_owner
 
 
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize(("between", "paused"), [("", "d"), ("a", "d"), ("c", "c"), ("ac", "c"), ("ca", "d")])
+def test_a_standby_follows_its_owner_again_after_each_break_of_their_route(between, paused, seed):
+    scene = Scene(stateful(1, "b", between=between), seed)
+    for _ in range(2):
+        fence(scene, paused)
+        send(scene, 10)
+        scene.tick_all()
+        wake(scene, paused)
+        send(scene, 1)
+        scene.tick_all()
+        for _ in range(2):
+            retry(scene)
+    send(scene, 10)
+    scene.tick_all()
+    scene.kill("b")
+    send(scene, 10)
+    assert len(scene.delivered) == scene.sent
+    assert scene.counts_are_exact()
+
+
+def test_a_standby_takes_no_changes_while_it_lacks_earlier_ones():
+    scene = Scene(stateful(1, "b"))
+    fence(scene, "d")
+    send(scene, 10)
+    scene.tick_all()
+    wake(scene, "d")
+    send(scene, 1)
+    scene.tick_all()
+    assert scene.nodes["d"].stamp(COUNT.id) < scene.nodes["b"].stamp(COUNT.id)
+
+
 def test_an_owner_that_returns_keeps_the_registers_if_its_standby_is_dead():
     scene = Scene(stateful(1, "b"))
     send(scene, 10)

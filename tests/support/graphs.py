@@ -105,7 +105,7 @@ def stateless(generation, *, shares=(1.0,), **options):
     return graph.routes()
 
 
-def stateful(generation, owner, *, earlier="", **options):
+def stateful(generation, owner, *, earlier="", between="", **options):
     """The owner is b or d, and the other is its standby. `earlier` holders hand over to the owner."""
     graph, standby = Graph(generation, registers=(COUNT,), **options), "d" if owner == "b" else "b"
     deliver = graph.add("east", Deliver(2))
@@ -114,7 +114,7 @@ def stateful(generation, owner, *, earlier="", **options):
     detour = graph.add("c", Forward(), {0: (run, spare)})
     first = graph.add("a", Forward(), {0: (run, detour, spare)})
     graph.add("west", Ingress(1, (1.0,)), {0: (first, detour)})
-    graph.stream([owner, standby], Export((COUNT,)), (COUNT,))
+    graph.stream([owner, *between, standby], Export((COUNT,)), (COUNT,))
     graph.stream([owner, "c", standby], Export((), witness_of=(COUNT,)), (COUNT,))
     for holder in earlier:
         graph.stream([holder, "a", owner], Export((COUNT,), hand_over=True), (COUNT,))

@@ -29,7 +29,7 @@ class Closing:
         self.releasing: dict[Vertex, None] = {}
         self.order_wait_ticks: dict[Vertex, int] = {}
         self.resume_wait_ticks: dict[Vertex, int] = {}
-        self.with_broken_hand_overs: set[Generation] = set()
+        self.with_broken_streams: set[Generation] = set()
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
@@ -290,9 +290,10 @@ class Closing:
             self.account()
         if isinstance(action, Export):
             vertex.whole = True
-        elif isinstance(action, Import) and action.hand_over and not vertex.whole:
-            generation.broken_hand_overs.append(vertex)
-            self.with_broken_hand_overs.add(generation)
+        elif isinstance(action, Import) and not vertex.whole:
+            broken = generation.broken_hand_overs if action.hand_over else generation.broken_standby_streams
+            broken.append(vertex)
+            self.with_broken_streams.add(generation)
         self.retire(vertex)
         self._traffic.loop.set_rule(vertex.tag, None)
         for hop in vertex.live_hops():
@@ -306,7 +307,7 @@ class Closing:
 
     def _export(self, updates: Iterable[Update]) -> None:
         for vertex, register, stamp, cells, replace in updates:
-            if hop := vertex.next_hop(0):
+            if hop := vertex.hop_for_writes:
                 tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
                 writes = Writes(tag, vertex.generation.number, register, stamp, cells, replace)
                 self._traffic.send(hop.node, writes)

@@ -135,7 +135,7 @@ class NodeMachine:
         if (generation := self._generations.pop(number, None)) is None:
             return
         self._invitations.accepted.discard(number)
-        self._closing.with_broken_hand_overs.discard(generation)
+        self._closing.with_broken_streams.discard(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._registers.detach(vertex)
@@ -276,7 +276,7 @@ class NodeMachine:
         elif isinstance(message, Repeat):
             self._hand_overs.receive_repeat(neighbour, generation, message)
         elif isinstance(message, Repeated):
-            if vertex := self._closed_route(neighbour, generation, message):
+            if vertex := self._route_of_writes(neighbour, generation, message):
                 self._hand_overs.receive_repeated(vertex, message)
         elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
             self._hand_overs.receive_cells(vertex, message)
@@ -413,7 +413,7 @@ class NodeMachine:
     def needs_retry(self) -> bool:
         if self._needs_retry or self._traffic.strays.are_ageing:
             return True
-        return any(map(Generation.hand_overs_to_repeat, self._closing.with_broken_hand_overs))
+        return any(map(Generation.streams_to_repeat, self._closing.with_broken_streams))
 
     @property
     def needs_tick(self) -> bool:
@@ -647,20 +647,20 @@ class NodeMachine:
         else:
             self._closing.receive_writes(vertex, message)
 
-    def _closed_route(
+    def _closed_route(self, neighbour: str, generation: Generation, writes: Writes) -> Vertex | None:
+        vertex = self._route_of_writes(neighbour, generation, writes)
+        return vertex if vertex and vertex.closed else None
+
+    def _route_of_writes(
         self, neighbour: str, generation: Generation, message: Writes | Repeated
     ) -> Vertex | None:
-        """Finds the closed entry of a route of register writes that a repeated hand-over has come to."""
-        if isinstance(message, Writes) and not message.replace:
-            return None
+        """Finds the entry of a route of register writes that a message has come to, open or not."""
         first_tag = generation.routes.first_tags.get(self._name, 0)
         tag = message.tag if isinstance(message, Writes) else first_tag + message.entry
         vertex = self._traffic.vertices.get(tag)
         if vertex is None or vertex.generation is not generation:
             return None
-        return (
-            vertex if vertex.closed and vertex.entry.watched and neighbour in vertex.entry.sources else None
-        )
+        return vertex if vertex.entry.watched and neighbour in vertex.entry.sources else None
 
     def _hang_up(self, neighbour: str) -> None:
         self.end_session(neighbour)

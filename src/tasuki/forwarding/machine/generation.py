@@ -151,6 +151,13 @@ class Vertex:
         hop = next(filter(self.is_live, self.entry.groups.get(group, ())), None)
         return None if hop in self.generation.refused else hop
 
+    @property
+    def hop_for_writes(self) -> Hop | None:
+        """Where register writes go on, even if the edge has closed. See `hand_overs.py`."""
+        return next(
+            (hop for hop in self.entry.groups.get(0, ()) if hop.node not in self.generation.dead), None
+        )
+
     def hops(self) -> list[Hop]:
         """Each distinct hop of every group, once."""
         return list(dict.fromkeys(hop for group in self.entry.groups.values() for hop in group))
@@ -180,7 +187,8 @@ class Generation:
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
     `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
-    from an earlier holder did not arrive whole. `refused` has the hops that want no packets for now.
+    from an earlier holder did not arrive whole, and `broken_standby_streams` each one from its owner.
+    `refused` has the hops that want no packets for now.
     `resumed` has the switches that are known to have sent their buffered packets on.
     """
 
@@ -211,6 +219,7 @@ class Generation:
         self.net_sent: Counter[str] = Counter()
         self.took_over: set[str] = set()
         self.broken_hand_overs: list[Vertex] = []
+        self.broken_standby_streams: list[Vertex] = []
         self.confirmed: set[str] = set()
         self.buffered: set[tuple[int, int]] = set()
 
@@ -243,6 +252,17 @@ class Generation:
         if self.superseded:
             return []
         return [v for v in self.broken_hand_overs if any(r.id not in self.confirmed for r in v.registers)]
+
+    def standby_streams_to_follow(self) -> list[Vertex]:
+        """Those that broke, unless this standby has taken over since, or it is superseded."""
+        if self.superseded:
+            return []
+        return [
+            v for v in self.broken_standby_streams if self.took_over.isdisjoint(r.id for r in v.registers)
+        ]
+
+    def streams_to_repeat(self) -> list[Vertex]:
+        return [*self.hand_overs_to_repeat(), *self.standby_streams_to_follow()]
 
     @property
     def is_resuming(self) -> bool:

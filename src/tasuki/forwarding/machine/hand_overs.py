@@ -1,4 +1,4 @@
-"""Repeats a hand-over whose stream has broken, with no help from the control plane.
+"""Repeats a hand-over, or a standby's stream, that has broken, with no help from the control plane.
 
 An `Export` that has closed has nothing more to say than its final cells, and its node still has those. So the
 `Import` keeps sending `Repeat` back along the route. The exporter answers with its cells, whole, and then
@@ -7,6 +7,10 @@ had, whatever was lost on the way. None of this needs the route's edges, which s
 names its generation, whose number is never reused.
 
 Each attempt gets the cells once, however often it is asked for, so a slow link is not filled with copies.
+
+A standby's stream has no final cells. Its owner's changes go on along the route once every link is back,
+and the standby takes each only if it has all before it. It never stops asking, and is answered with the
+owner's present stamps. If it is behind those it has missed something, and begins another attempt.
 """
 
 from collections.abc import Mapping
@@ -34,35 +38,48 @@ class HandOvers:
     def ask_again(self, generation: Generation) -> None:
         for vertex in generation.hand_overs_to_repeat():
             self._ask(vertex, vertex.attempt + 1)
+        for vertex in generation.standby_streams_to_follow():
+            if generation.dead.isdisjoint(vertex.entry.sources):
+                self._ask(vertex, vertex.attempt + 1)
 
     def receive_repeat(self, neighbour: str, generation: Generation, repeat: Repeat) -> None:
         asker = (Hop(neighbour, repeat.entry),)
         for vertex in generation.vertices:
-            if not (vertex.closed and vertex.entry.watched and vertex.entry.groups.get(0) == asker):
+            if not (generation.awake and vertex.entry.watched and vertex.entry.groups.get(0) == asker):
                 continue
-            if isinstance(vertex.entry.action, Forward):
-                self._ask(vertex, repeat.attempt)
-            elif isinstance(vertex.entry.action, Export) and vertex.entry.action.hand_over:
-                self._answer(vertex, repeat.attempt)
+            match vertex.entry.action:
+                case Forward():
+                    self._ask(vertex, repeat.attempt)
+                case Export(hand_over=True) if vertex.closed:
+                    self._answer(vertex, repeat.attempt)
+                case Export(hand_over=False) if self._registers.is_exporting(vertex):
+                    self._answer(vertex, repeat.attempt)
 
     def receive_cells(self, vertex: Vertex, writes: Writes) -> None:
         """Takes cells that have come to a closed entry of a route of register writes."""
         if isinstance(vertex.entry.action, Forward):
-            self._send_cells(vertex, writes)
-        elif vertex in vertex.generation.hand_overs_to_repeat():
+            if writes.replace or vertex.hop_for_writes:
+                self._send_cells(vertex, writes)
+        elif self._can_take(vertex, writes):
             self._closing.receive_writes(vertex, writes)
+
+    def _can_take(self, vertex: Vertex, writes: Writes) -> bool:
+        if writes.replace:
+            return vertex in vertex.generation.streams_to_repeat()
+        is_followed = vertex in vertex.generation.standby_streams_to_follow()
+        return is_followed and self._registers.has_all_before(writes.register, writes.stamp)
 
     def receive_repeated(self, vertex: Vertex, repeated: Repeated) -> None:
         generation = vertex.generation
         if isinstance(vertex.entry.action, Forward):
             self._send_stamps(vertex, repeated)
-        elif vertex in generation.hand_overs_to_repeat():
+        elif vertex in generation.streams_to_repeat():
             stamps = zip(vertex.registers, repeated.stamps, strict=False)
-            if all(self._registers.stamp(register.id) >= stamp for register, stamp in stamps):
+            if any(self._registers.stamp(register.id) < stamp for register, stamp in stamps):
+                vertex.attempt = max(vertex.attempt, repeated.attempt)
+            elif vertex in generation.broken_hand_overs:
                 generation.broken_hand_overs.remove(vertex)
                 self._closing.examine(generation.vertices)
-            else:
-                vertex.attempt = max(vertex.attempt, repeated.attempt)
 
     def _ask(self, vertex: Vertex, attempt: int) -> None:
         """The commit goes ahead, since the node that broke the stream may have missed that too."""
@@ -74,11 +91,12 @@ class HandOvers:
 
     def _answer(self, export: Vertex, attempt: int) -> None:
         self._closing.account()
-        number = export.generation.number
-        if attempt > export.attempt:
+        number, is_new = export.generation.number, attempt > export.attempt
+        if is_new:
             export.attempt = attempt
             for _, register, stamp, cells, _ in self._registers.snapshots(export):
                 self._send_cells(export, Writes(0, number, register, stamp, cells, replace=True))
+        if is_new or export.is_open:
             export.sent_stamps = tuple(self._registers.stamp(register.id) for register in export.registers)
         self._send_stamps(export, Repeated(number, 0, attempt, export.sent_stamps))
 

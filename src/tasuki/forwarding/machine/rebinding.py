@@ -16,8 +16,8 @@ sender repeats every one.
 
 **Stale registers are not served.** A standby runs nothing before it has flooded a `Claim`, and whoever has
 heard one repeats it ahead of any `Rebind`. So an owner that returns learns of it before any packet from such
-a neighbour, and from then on passes its packets to the standby, unrun. A route of register writes never
-returns, since it has missed some.
+a neighbour, and from then on passes its packets to the standby, unrun. The edges of register writes never
+return, since they have missed some: `hand_overs.py` makes up for that.
 
 **Losses stay counted.** Each `Rebind` says how many packets its sender has put into the link, less those it
 took out. Nothing crosses meanwhile, so the sum of the two is what the link has lost.

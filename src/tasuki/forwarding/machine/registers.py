@@ -53,6 +53,10 @@ class StandbyRoute(NamedTuple):
     cells: Cells
 
 
+def _next_step(stamp: Stamp) -> int:
+    return (stamp[1] // STAMP_STEP + 1) * STAMP_STEP
+
+
 class _Array:
     def __init__(self, register: Register, cells: Cells) -> None:
         self.register = register
@@ -186,7 +190,7 @@ class Registers:
             if array.register.id in generation.confirmed:
                 continue  # Another `Run` of the same segment has begun already.
             generation.confirmed.add(array.register.id)
-            array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + STAMP_STEP))
+            array.stamp = max(array.stamp, (2 * generation.number, _next_step(array.stamp)))
             array.cells.take_changes()
             later = [export for export in array.followers if export.generation.number > generation.number]
             array.followers = [*array.exports_to_standby(generation), *later]
@@ -203,7 +207,7 @@ class Registers:
                 generation.took_over.add(array.register.id)
             changes = array.cells.take_changes()
             if epoch > array.stamp[0] or (changes and epoch == array.stamp[0]):
-                array.stamp = (epoch, array.stamp[1] + STAMP_STEP)
+                array.stamp = (epoch, _next_step(array.stamp))
                 yield from array.updates(changes, replace=False)
 
     def standby_routes(self) -> Iterator[StandbyRoute]:
@@ -213,7 +217,7 @@ class Registers:
                 generation, action = export.generation, export.entry.action
                 is_owner = array.stamp[0] == 2 * generation.number and not is_added(array.register.name)
                 is_to_standby = isinstance(action, Export) and not action.hand_over
-                if is_owner and is_to_standby and export.is_open and (hop := export.next_hop(0)):
+                if is_owner and is_to_standby and export.is_open and (hop := export.hop_for_writes):
                     tag, name = generation.routes.first_tags[hop.node] + hop.entry, array.register.id
                     yield StandbyRoute(hop.node, tag, generation.number, name, array.stamp, array.cells)
 
@@ -226,6 +230,16 @@ class Registers:
         for array in self._arrays_of(export):
             if array.stamp != UNUSED:
                 yield Update(export, array.register.id, array.stamp, array.cells.snapshot(), replace=True)
+
+    def is_exporting(self, export: Vertex) -> bool:
+        """Whether an `Export` is open, and has begun."""
+        arrays = self._arrays_of(export)
+        return export.is_open and bool(arrays) and all(export in array.followers for array in arrays)
+
+    def has_all_before(self, register_id: str, stamp: Stamp) -> bool:
+        """Whether this node has the cells to which an owner's changes with this stamp were made."""
+        epoch, writes = stamp
+        return self.stamp(register_id) >= (epoch, (writes - 1) // STAMP_STEP * STAMP_STEP)
 
     def apply(self, register_id: str, stamp: Stamp, cells: bytes, *, replace: bool) -> list[Update]:
         """Takes imported writes if they are newer, and passes them on."""
