@@ -91,7 +91,8 @@ def test_an_owner_that_wakes_just_after_its_standby_keeps_its_latest_writes():
     expect_counting_to_go_on(cluster)
 
 
-def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cut_off():
+@pytest.mark.parametrize("later_s", [0, 0.6])
+def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cut_off(later_s):
     cluster = Scenario(small_clos(pods=3))
     build = cluster.build("a", "X")
     racks = {port.endpoint for port in build.chain.service.ports}
@@ -104,12 +105,14 @@ def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cu
         pause(cluster, [standby])
         cluster.wait(2)  # The standby misses these writes.
         rest(cluster, 0.5)
-        pause(cluster, cut_off := {owner, *uplinks})
+        pause(cluster, {owner, *uplinks})
         wake(cluster, standby)
         rest(cluster, 3)
     rest(cluster, 5)
     assert cluster.leader.state.current("a").routing.stranded
-    wake(cluster, *cut_off)
+    wake(cluster, *uplinks)
+    rest(cluster, later_s)
+    wake(cluster, owner)
     rest(cluster, 3)
     expect_counting_to_go_on(cluster)
 

@@ -147,15 +147,30 @@ def awaited(situation: Situation, current: Generation | None, register: str) -> 
     """As `needed`, but a standby that has only just returned does not count yet.
 
     Switches that fell silent together often return together, and its owner may have later writes.
+    So while a register has no owner, neither does any standby count just after others of them have returned.
     """
     returned_s, lately_s = (
         situation.observed.back_since,
         situation.now_s - situation.policy.wait_for_an_owner_s,
     )
-    rows = []
+    rows: list[tuple[str, ...]] = []
+    has_owner = current is not None and register in current.routing.holders
     for first, *standbys in needed(situation, current, register):
-        rows.append((first, *(each for each in standbys if returned_s.get(each, lately_s) <= lately_s)))
+        if not has_owner and _may_be_returning(situation, first):
+            rows.append((first,))
+        else:
+            rows.append((first, *(each for each in standbys if returned_s.get(each, lately_s) <= lately_s)))
     return rows
+
+
+def _may_be_returning(situation: Situation, switch: str) -> bool:
+    """Say whether a switch is silent, and a node that fell silent with it has only just returned."""
+    observed, policy = situation.observed, situation.policy
+    for node, returned_s in observed.back_since.items() if switch in observed.down else ():
+        apart_s = abs(returned_s - observed.back[node] - observed.down[switch])
+        if apart_s <= policy.silent_together_s and returned_s > situation.now_s - policy.wait_for_an_owner_s:
+            return True
+    return False
 
 
 def left_behind(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
