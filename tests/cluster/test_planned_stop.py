@@ -81,6 +81,10 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
         rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
         stopped = rig.client.deployment("app")
         assert (stopped.state, stopped.waiting_for) == ("rolling_out", "the cluster to start again")
+        # Nothing moves now, so the books must balance at once, with no time for a later count to mend them.
+        counted = rig.client.counters("app").arrays["ingress.seen"][0].packets
+        assert (stopped.delivered, stopped.register_losses) == (counted, 0)
+        assert Counter(stopped.drops) == Counter(no_path=stopped.entered - stopped.delivered)
 
         rig.client.start_cluster()
         rig.client.wait_until_live("app", 1)
@@ -97,6 +101,8 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
             return Counter(drops) == Counter(no_path=entered - delivered)  # What came after the stop.
 
         eventually(is_accounted_for)
+        rig.send(100, FRAME)
+        eventually(lambda: held_by(rig, "app")[0] == seen + 1)
 
 
 def test_a_stop_counts_what_a_rack_keeps_for_a_port_that_has_not_opened(tmp_path):

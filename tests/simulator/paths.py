@@ -29,6 +29,8 @@ class ReturningWorld(World):
         super().__init__(seed, Weather(maintenance=0), log, setting=setting)
         self._failures: list[Failure] = []
         self._with_a_path: list[tuple[float, Packet]] = []
+        # By register, how many packets it had counted when one first had no path but by an empty copy.
+        self._waited_for: dict[str, int] = {}
         self._releases: list[Release] = []
         # In each of the last ticks. A rebuilt copy gives a path as a node does that returns.
         self._serving: deque[dict[str, Release | None]] = deque(maxlen=round(GRACE_S / TICK_S))
@@ -58,6 +60,11 @@ class ReturningWorld(World):
         self.settle()
         lost = [f"{sent_s:.1f} {packet}" for sent_s, packet in self._with_a_path if not packet.delivered]
         expect(not lost, NO_DROPS, f"{len(lost)} were lost that had a path, the first sent at {lost[:1]}")
+        for register, counted in self._waited_for.items():
+            later = self.promises.seen[register][counted:]
+            expect(
+                1 not in later, NO_DROPS, f"flows waited for the cells of {register}, and then did without"
+            )
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=False)
 
     def _pass(self, seconds: float, happen: Callable[[], None]) -> None:
@@ -125,8 +132,18 @@ class ReturningWorld(World):
             releases = {serving.get(packet.deployment) for serving in self._serving}
             if all(release and self._has_path(packet, release, out) for release in releases):
                 self._with_a_path.append((self.now_s, packet))
+            elif all(each and self._has_path(packet, each, out, needs_cells=False) for each in releases):
+                self._note_wait_for_cells(releases)
 
-    def _has_path(self, packet: Packet, release: Release, out: set[str]) -> bool:
+    def _note_wait_for_cells(self, releases: set[Release]) -> None:
+        """A packet may be lost for the sake of cells only if those then outlast the failures."""
+        for register in {register.id for release in releases for register in release.build.registers}:
+            seen = self.promises.seen[register]
+            holders = [self.wiring.processes[name].machine for name in self._with_the_cells(register)]
+            if seen and holders and all(machine.cells(register).values for machine in holders):
+                self._waited_for.setdefault(register, len(seen))
+
+    def _has_path(self, packet: Packet, release: Release, out: set[str], *, needs_cells: bool = True) -> bool:
         """Says whether working switches join both endpoints and a loaded copy of each segment.
 
         An empty copy does not do what the program does while the register's cells still exist somewhere.
@@ -138,7 +155,8 @@ class ReturningWorld(World):
         needs = [set(self.fabric.neighbours[goal])]
         for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
             needs.append({copy.switch for copy in copies if self._has_loaded(copy.switch, segment.id)})
-            needs += filter(None, (self._with_the_cells(register.id) for register in segment.registers))
+            if needs_cells:
+                needs += filter(None, (self._with_the_cells(register.id) for register in segment.registers))
         islands = (self._island(switch, out) for switch in self.fabric.neighbours[packet.endpoint])
         return any(all(island & one_of for one_of in needs) for island in islands)
 
