@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import httpx
 import pytest
@@ -14,7 +15,7 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.emulator.engine import Segment
 from tasuki.place import Network
-from tasuki.rollout import State
+from tasuki.rollout import Freshness, State
 from tasuki.store import campaign, open_store
 from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
@@ -49,6 +50,17 @@ async def http(server):
     headers = {"Authorization": "Bearer token"}
     async with httpx.AsyncClient(transport=transport, base_url="http://leader", headers=headers) as client:
         yield client
+
+
+async def test_with_no_controller_counts_are_given_only_to_a_caller_who_allows_stale_ones(
+    server, http, monkeypatch
+):
+    monkeypatch.setattr("tasuki.control.leader.LONGEST_READ_WAIT_S", 0)
+    began_s = time.monotonic() - 60
+    server.leader._freshness = Freshness(began_s, server.leader.fleet.heard_until_s, server.leader._damage)
+    assert (await http.get("/v1/deployments")).status_code == 503
+    assert (await http.get("/v1/drops")).status_code == 503
+    assert (await http.get("/v1/deployments?allow_stale=true")).status_code == 200
 
 
 async def test_a_deposed_leader_answers_nothing(server, http):

@@ -31,7 +31,7 @@ class Term:
         for self.now_s in range(began_s + 1, began_s + takes_s + 1):
             if self.now_s == began_s + takes_s:
                 self.freshness.note_step(began_s, self.now_s, damage(uncounted, repair_ages_s))
-            withheld.append(self.freshness.is_behind(self.now_s))
+            withheld.append(self.freshness.is_behind(self.now_s, allow_stale=True))
         return withheld
 
 
@@ -84,11 +84,19 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
     assert term.step() == [False]
 
 
-def test_it_answers_in_the_end_with_no_controller():
+def test_it_answers_in_the_end_with_no_controller_if_stale_counts_will_do():
     assert sum(Term().step(takes_s=60)) <= LONGEST_CATCH_UP_S
     term = settled()
     term.silent_since_s = term.now_s
     assert sum(term.step()[0] for _ in range(60)) == LONGEST_CATCH_UP_S
+
+
+def test_with_no_controller_it_never_answers_a_caller_who_expects_fresh_counts():
+    term = settled()
+    term.silent_since_s = term.now_s
+    term.step(takes_s=60)
+    assert term.freshness.is_behind(term.now_s)
+    assert term.freshness.deaf_s(term.now_s) == 60
 
 
 def test_further_stalls_do_not_prolong_the_wait():

@@ -4,7 +4,6 @@ import pytest
 
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import cut_links
-from tests.rollout.test_freshness import settled
 from tests.rollout.test_partitions import RACKS, idle
 
 
@@ -25,10 +24,3 @@ def test_no_packet_with_a_path_is_lost_on_a_last_segment_that_reaches_only_its_o
     cluster.has_election = True
     idle(cluster, 15)
     assert all(packet.delivered for packet in cluster.promises.packets[first:])
-
-
-@pytest.mark.xfail(reason="Old counts are better than no status, and the answer has no age.", strict=True)
-def test_counts_are_not_shown_as_fresh_after_a_long_time_with_no_controller():
-    term = settled()
-    term.silent_since_s = term.now_s
-    assert [term.step() for _ in range(30)][-1] == [True]

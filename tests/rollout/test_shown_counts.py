@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 
 from tasuki.control.views import PacketCounts
-from tasuki.rollout import RouteBatch
-from tests.rollout.scenario import Scenario
-from tests.rollout.test_partitions import idle
+from tasuki.rollout import RouteBatch, stale_counts_s
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import RACKS, idle
 from tests.rollout.test_slow_workers import SlowJobs
 
 
@@ -67,3 +67,24 @@ def test_counts_lose_nothing_to_a_restart_before_the_planners_next_step():
     cluster.wait(2)
     idle(cluster, 2)
     assert shown(cluster)["entered"] == len(cluster.promises.packets)
+
+
+def test_counts_say_that_they_are_stale_while_a_rack_counts_unheard():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.deploy("b", "x", racks=(2, 4))
+    cluster.out_of_reach.add(RACKS[0])
+    cluster.wait(20)
+    assert stale_counts_s(cluster.situation, "a") == pytest.approx(20, abs=1)
+    assert stale_counts_s(cluster.situation, "b") is None
+    cluster.out_of_reach.clear()
+    cluster.wait(1)
+    assert stale_counts_s(cluster.situation, "a") is None
+
+
+def test_counts_are_not_stale_for_a_rack_that_is_dead():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.wiring.kill(RACKS[0])
+    cluster.wait(20)
+    assert stale_counts_s(cluster.situation, "a") is None

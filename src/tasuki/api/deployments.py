@@ -89,6 +89,8 @@ class Deployment(Document):
     """The packets that multicast and cloning added. Each is delivered or dropped like one that entered."""
     delivered: int
     drops: dict[str, int]
+    stale_counts_s: float | None = None
+    """Set if the counts are over 5 s behind: for about so long, a node that counts has not been heard."""
     register_losses: int
     """How often a failure may have cost register writes."""
     stranded: tuple[Reason, ...]

@@ -129,10 +129,11 @@ class Client:
         return deployment
 
     def deployment(self, name: str) -> api.Deployment:
-        return self._get(api.Deployment, "deployments", name)
+        """Its counts may be old, as its `stale_counts_s` then says."""
+        return self._ask(api.Deployment, _allowing_stale_counts("deployments", name))
 
     def deployments(self) -> list[api.Deployment]:
-        return self._get(list[api.Deployment], "deployments")
+        return self._ask(list[api.Deployment], _allowing_stale_counts("deployments"))
 
     def delete(self, name: str) -> None:
         self._do("DELETE", "deployments", name)
@@ -350,6 +351,10 @@ class Client:
 
     def _ask(self, kind: type[Answer], request: Request) -> Answer:
         return pydantic.TypeAdapter(kind).validate_json(self._transport.send(request))
+
+
+def _allowing_stale_counts(*parts: str) -> Request:
+    return Request("GET", _path(*parts), READ_TIMEOUT_S, query={"allow_stale": "true"})
 
 
 def _path(*parts: str) -> str:

@@ -182,13 +182,16 @@ class Leader:
     def _observe(self) -> None:
         self._observed, self._observed_s = self._observer.observed(), time.monotonic()
 
-    async def catch_up(self) -> None:
+    async def catch_up(self, *, allow_stale: bool = False) -> None:
         """Wait until its counts may be shown, as they may unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
-        while self._freshness.is_behind(now_s := time.monotonic()):
+        while self._freshness.is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
             if now_s > deadline_s:
                 raise UnavailableError("The leader's counts are not yet up to date.")
             await asyncio.sleep(POLL_S)
+
+    def deaf_s(self) -> float:
+        return self._freshness.deaf_s(time.monotonic())
 
     # Asking
 

@@ -29,7 +29,7 @@ from tasuki.rollout import custody, forecast, intent, reconciler, restoring, sto
 from tasuki.rollout.accounts import packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.clock import SteadyClock
-from tasuki.rollout.freshness import Freshness
+from tasuki.rollout.freshness import Freshness, stale_counts_s
 from tasuki.rollout.generations import admits_packets, still_carrying
 from tasuki.rollout.jobs import (
     CallJob,
@@ -136,6 +136,7 @@ __all__ = [
     "phases_of",
     "reconciler",
     "restoring",
+    "stale_counts_s",
     "still_carrying",
     "stopping",
     "tenancy",

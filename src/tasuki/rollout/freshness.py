@@ -8,13 +8,39 @@ the repair.
 Such a loss is dated in one of two ways. A repair that is under way has an age. A failure that waits for a
 stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last
 known to be counted.
+
+Neither is waited for without end, since a status holds more than counts. One whose counts are older than
+promised then says so. A leader that hears no controller has no good count at all, and answers only callers
+who have agreed to that.
 """
 
 import math
 from collections.abc import Callable
 
-from tasuki.rollout.losses import Damage
+from tasuki.rollout.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Stage
+
+
+def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -> float | None:
+    """Say for how long some of a deployment's counts have been missing, or None if they are within bounds.
+
+    A silent node may be counting unheard. A dead one is not, but what it took with it may be unknown.
+    """
+    observed, missing_s = situation.observed, deaf_s
+    for generation in situation.state.generations_of(deployment) if observed.down else ():
+        if generation.stage is Stage.PENDING:
+            continue
+        is_open = generation.stage is Stage.COMMITTED
+        counting = {*situation.endpoints_of(generation), *(generation.routing.carrying if is_open else ())}
+        unheard = counting & observed.down.keys()
+        if not (unheard and is_hit(situation, generation) and lost_packets(situation, generation) is None):
+            unheard -= observed.dead
+        for node in unheard:
+            last_heard_s = observed.down[node] - situation.policy.noticing_silence_s
+            missing_s = max(missing_s, situation.now_s - last_heard_s)
+    return missing_s if missing_s > situation.policy.counts_within_s else None
 
 
 class Freshness:
@@ -31,7 +57,7 @@ class Freshness:
         self._heard_until_s = heard_until_s
         self._damage = damage
         self._last_deaf_s = self._step_began_s = -math.inf
-        self._all_counted_s = self._behind_from_s = now_s
+        self._began_s = self._all_counted_s = self._behind_from_s = now_s
         self._repairs_due_s: dict[int, float] = {}
         self._was_absent = True
 
@@ -50,8 +76,14 @@ class Freshness:
         if began_s >= self._last_deaf_s and not is_unsettled:
             self._all_counted_s, self._behind_from_s, self._was_absent = now_s, math.inf, False
 
-    def is_behind(self, now_s: float) -> bool:
+    def deaf_s(self, now_s: float) -> float:
+        """Say for how long some nodes' news has been stuck in a controller, or has had none to bring it."""
+        return now_s - max(self._heard_until_s(), self._began_s)
+
+    def is_behind(self, now_s: float, *, allow_stale: bool = False) -> bool:
         self._look(now_s, self._damage)
+        if not allow_stale and self.deaf_s(now_s) >= self._policy.stall_s:
+            return True
         is_overdue = any(self._is_waiting(due_s, now_s) for due_s in self._repairs_due_s.values())
         return self._is_waiting(self._behind_from_s, now_s) or (
             is_overdue and self._damage().has_uncounted_losses()

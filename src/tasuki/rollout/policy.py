@@ -167,12 +167,16 @@ class Policy:
 
     # Showing counts, which may be 5 s behind
 
+    counts_within_s: float = 5.0
+    """A status says so if some of its counts are older than this."""
+    noticing_silence_s: float = 1.5
+    """A controller takes about this long to report a node as out of reach."""
     stall_s: float = 3.0
     """A controller that is silent this long, or a planner that takes this long, may be hiding losses."""
     uncounted_for_s: float = 3.25
     """Noticing that a node has frozen takes 1.5 s, and a sum of counts is shown for 0.25 s."""
     longest_catch_up_s: float = 15.0
-    """With no controller left, or no way to repair, old counts are better than no status at all."""
+    """After that, a status that says that its counts are stale is better than none at all."""
 
     def patience_s(self, crowd: int) -> float:
         """Say how long work may wait for a crowd of this size, and 0 if those are too few to be one."""

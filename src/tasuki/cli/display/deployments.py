@@ -81,6 +81,8 @@ def overview(shown: Overview) -> Lines:
             yield plain(f"{each.name} is waiting for {each.waiting_for}.", "yellow")
         if each.lost_copies:
             yield plain(f"{each.name} has lost {counted(each.lost_copies, 'copy', 'copies')}.", "red")
+        if each.stale_counts_s:
+            yield plain(f"The counts of {each.name} are {_behind(each.stale_counts_s)}.", "yellow")
         if each.stranded:
             yield plain(f"{each.name} has no path for {counted(len(each.stranded), 'pair')} of ports.", "red")
 
@@ -112,6 +114,10 @@ def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Li
     )
 
 
+def _behind(stale_counts_s: float) -> str:
+    return f"{stale_counts_s:.0f} s behind, since some nodes cannot be heard"
+
+
 def _version(shown: api.Deployment) -> str:
     if shown.live_version == shown.version:
         return str(shown.version)
@@ -133,6 +139,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             f"{shown.entered:,} entered, {shown.replicated:,} replicated, {shown.delivered:,} delivered",
         ),
         ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
+        ("counts", plain(_behind(shown.stale_counts_s), "yellow") if shown.stale_counts_s else None),
         (
             "registers",
             f"writes may have been lost {counted(shown.register_losses, 'time')}"

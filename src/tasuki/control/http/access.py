@@ -72,8 +72,8 @@ class RequestContext:
     def tenant(self) -> str | None:
         return self.caller.tenant
 
-    async def with_fresh_counts(self) -> "RequestContext":
-        await self.leader.catch_up()
+    async def with_fresh_counts(self, *, allow_stale: bool = False) -> "RequestContext":
+        await self.leader.catch_up(allow_stale=allow_stale)
         return replace(self, situation=self.leader.situation())
 
     async def change_once(self, decide: Callable[[Situation], State]) -> State:

@@ -30,6 +30,10 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "metadata_bytes": ("The most that is added to a packet, tag included.", lambda d: d.metadata_bytes),
     "segments": ("The parts into which the program is split.", lambda d: d.segments),
     "lost_copies": ("Copies that a failure has taken.", lambda d: d.lost_copies),
+    "stale_counts_seconds": (
+        "For how long some of its counts have been missing, or 0.",
+        lambda d: d.stale_counts_s or 0,
+    ),
     "stranded_pairs": ("Pairs of ports that have no path.", lambda d: len(d.stranded)),
 }
 _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {

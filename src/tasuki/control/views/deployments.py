@@ -19,6 +19,7 @@ from tasuki.rollout import (
     lost_copies,
     packet_counts,
     phases_of,
+    stale_counts_s,
     tenancy,
     version_key,
     waiting_for,
@@ -44,7 +45,9 @@ class PacketCounts:
         return self._counts
 
 
-def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: str | None) -> api.Deployment:
+def deployment(
+    situation: Situation, shown: Deployment, counts: Counts, tenant: str | None, *, deaf_s: float = 0.0
+) -> api.Deployment:
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
     packets = counts.get(shown.id, Counter())
@@ -70,6 +73,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         replicated=packets["replicated"],
         delivered=packets["delivered"],
         drops=_dropped(packets),
+        stale_counts_s=stale_counts_s(situation, shown.id, deaf_s),
         register_losses=state.totals.get(shown.id, Totals()).register_losses,
         stranded=reasons(current.routing.stranded if current else ()),
         warnings=reasons(

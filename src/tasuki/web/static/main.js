@@ -72,7 +72,7 @@ class Session {
     const tab = this.tabs.find(({ name }) => name === choices.view) ?? VIEWS[0];
     const [cluster, deployments] = await Promise.all([
       caller.tenant ? null : get(["cluster"]),
-      get(["deployments"]),
+      get(["deployments"], { allow_stale: true }),
     ]);
     const context = { caller, cluster, deployments, choices, nowS: cluster?.now_s ?? Date.now() / 1000 };
     if (!this.#views.has(tab)) this.#views.set(tab, new tab.View());

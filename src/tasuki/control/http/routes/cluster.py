@@ -154,9 +154,11 @@ async def get_metrics(
 
 async def _leaders_metrics(context: RequestContext) -> list[Metric]:
     budget_bytes = context.situation.fabric.metadata_budget_bytes
-    found = list(
-        metrics.of_deployments(await list_deployments(context), await list_drops(context), budget_bytes)
-    )
+    # The alerts need these most of all when no controller is left.
+    context = await context.with_fresh_counts(allow_stale=True)
+    drops = views.drops(context.state, context.packet_counts(), context.tenant)
+    deployments = await list_deployments(context, allow_stale=True)
+    found = list(metrics.of_deployments(deployments, drops, budget_bytes))
     if context.tenant is None:
         found += _own_metrics(context.server, leads=True)
         found += metrics.of_links(views.link_loads(context.situation))

@@ -1,8 +1,9 @@
 """Reading, pausing and deleting deployments."""
 
 from functools import partial
+from typing import Annotated
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Query, Response
 
 from tasuki import api
 from tasuki.control import views
@@ -12,23 +13,25 @@ from tasuki.rollout import Deployment, intent, tenancy, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 
+AllowStale = Annotated[bool, Query(description="Answer even with no controller. See `stale_counts_s`.")]
+
 
 def _view(context: RequestContext, deployment: Deployment) -> api.Deployment:
-    counts = context.packet_counts()
-    return views.deployment(context.situation, deployment, counts, context.tenant)
+    counts, deaf_s = context.packet_counts(), context.leader.deaf_s()
+    return views.deployment(context.situation, deployment, counts, context.tenant, deaf_s=deaf_s)
 
 
 @router.get("/{name}")
-async def get_deployment(name: str, context: Context) -> api.Deployment:
+async def get_deployment(name: str, context: Context, allow_stale: AllowStale = False) -> api.Deployment:
     """How far its latest version has come, and what has become of its packets."""
-    context = await context.with_fresh_counts()
+    context = await context.with_fresh_counts(allow_stale=allow_stale)
     return _view(context, context.find(name))
 
 
 @router.get("")
-async def list_deployments(context: Context) -> list[api.Deployment]:
+async def list_deployments(context: Context, allow_stale: AllowStale = False) -> list[api.Deployment]:
     """All that the caller may see, by name."""
-    context = await context.with_fresh_counts()
+    context = await context.with_fresh_counts(allow_stale=allow_stale)
     return [
         _view(context, deployment) for deployment in tenancy.deployments_of(context.state, context.tenant)
     ]

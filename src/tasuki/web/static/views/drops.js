@@ -53,6 +53,7 @@ export class DropsView {
     const total = (key) => sum(deployments.map((deployment) => deployment[key]));
     const faults = packetsOf(rows.filter(isFault));
     const stranded = deployments.filter((deployment) => deployment.stranded.length);
+    const staleS = Math.max(0, ...deployments.map((deployment) => deployment.stale_counts_s ?? 0));
     patch(
       this.root,
       heading("Drops"),
@@ -62,6 +63,7 @@ export class DropsView {
         ["Dropped by programs", number(packetsOf(rows) - faults)],
         ["Dropped otherwise", number(faults), faults > 0 && "bad"],
         ["Register losses", number(total("register_losses")), total("register_losses") > 0 && "bad"],
+        ["Counts are behind by", staleS ? `${Math.round(staleS)} s` : "5 s at most", staleS > 0 && "bad"],
       ),
       stranded.map(({ name, stranded: reasons }) =>
         section(["No path now for ", deploymentLink(name)], reasons.map(reason)),
