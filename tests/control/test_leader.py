@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import time
+from types import SimpleNamespace
 
 import httpx
 import pytest
 
 from tasuki.control import ledger
+from tasuki.control.health import Health
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.leader import Leader
@@ -22,6 +24,7 @@ from tasuki.store.fence import HEAD_KEY
 from tasuki.wire.directory import Address, Directory
 from tests.support.cluster import FABRIC
 from tests.support.keyrings import keyring
+from tests.support.waiting import until
 
 ASLEEP = Timing(heartbeat_s=3600)
 """A leader that was paused has had no heartbeat to tell it that it is deposed."""
@@ -85,3 +88,15 @@ async def test_a_change_is_answered_and_shown_only_once_the_store_has_it(server,
     has_answered.set()
     assert (await putting).status_code == 200
     assert "acme" in ledger.load_state(await term.load()).tenants
+
+
+async def test_a_part_that_is_down_is_shown_while_a_silent_peer_is_still_being_asked(server, monkeypatch):
+    monkeypatch.setattr("tasuki.control.health.LOOK_EVERY_S", 0.01)
+    silent_store = SimpleNamespace(silent_members=lambda _: asyncio.Event().wait())
+    health = Health(server.leader, silent_store, server.settings)
+    watching = asyncio.create_task(health.run())
+    try:
+        await until(lambda: "c" in health.failures)
+    finally:
+        watching.cancel()
+        await asyncio.gather(watching, return_exceptions=True)

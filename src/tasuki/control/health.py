@@ -42,8 +42,20 @@ class Health:
         self._leader = leader
         self._store = store
         self._settings = settings
+        self._failed_peers: Parts = {}
 
     async def run(self) -> None:
+        """A silent peer takes seconds to ask, and news of the nodes must not wait for that."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_peers())
+            earlier: Parts = {}
+            while True:
+                await asyncio.sleep(LOOK_EVERY_S)
+                down = self._look_at_the_fleet()
+                await self._note({**self._failed_peers, **_in_both(earlier, down)})
+                earlier = down
+
+    async def _watch_peers(self) -> None:
         earlier: Parts = {}
         tls = self._settings.directory.tls
         verify = ssl.create_default_context(cafile=tls.authority) if tls else False
@@ -51,18 +63,12 @@ class Health:
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 began_s = time.monotonic()
-                down = await self._look(client)
+                down = await self._look_at_peers(client)
                 has_timed_out = abs(time.monotonic() - began_s - ANSWER_WITHIN_S) < _ON_TIME_WITHIN_S
-                failed = {}
-                for name, role in down.items():
-                    is_silent = has_timed_out and role in ("store", "orchestrator")
-                    if is_silent or name in earlier or name in self.failures:
-                        failed[name] = role
-                await self._note(failed)
-                earlier = down
+                self._failed_peers, earlier = down if has_timed_out else _in_both(earlier, down), down
 
-    async def _look(self, client: httpx.AsyncClient) -> Parts:
-        """Return the parts that do not answer now."""
+    async def _look_at_peers(self, client: httpx.AsyncClient) -> Parts:
+        """Return the store's members and the orchestrators that do not answer now."""
         others = [name for name in self._settings.directory.orchestrators if name != self._settings.name]
         silent, answers = await asyncio.gather(
             self._store.silent_members(ANSWER_WITHIN_S),
@@ -70,7 +76,12 @@ class Health:
         )
         down: dict[str, api.Role] = {self._settings.store_members.get(each, each): "store" for each in silent}
         down |= {name: "orchestrator" for name, is_up in zip(others, answers, strict=True) if not is_up}
-        down |= {each.name: "controller" for each in self._leader.fleet.controllers() if not each.alive}
+        return down
+
+    def _look_at_the_fleet(self) -> Parts:
+        """Return the controllers and the nodes that do not answer now."""
+        controllers = self._leader.fleet.controllers()
+        down: dict[str, api.Role] = {each.name: "controller" for each in controllers if not each.alive}
         situation = self._leader.situation()
         for name in () if situation.state.is_stopped else situation.observed.down:
             is_due_back = situation.now_s < situation.observed.down[name] + RESTART_TAKES_S
@@ -98,6 +109,10 @@ class Health:
         if new or back:
             with contextlib.suppress(UnavailableError):  # While it is frozen, only `failures` says so.
                 await self._leader.change(partial(_record, new, back))
+
+
+def _in_both(earlier: Parts, now: Parts) -> Parts:
+    return {name: role for name, role in now.items() if name in earlier}
 
 
 def _record(new: Parts, back: Parts, given: Situation) -> State:
