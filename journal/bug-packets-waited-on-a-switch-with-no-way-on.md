@@ -10,9 +10,12 @@ at their ingress. Letting the sources take their backups instead was tried. It d
 overtook those already buffered.
 
 **Test.** `test_a_rack_whose_switches_wake_after_a_flip_keeps_its_packets_untouched` in `tests/rollout/test_late_ports.py`, and
-`test_packets_do_not_wait_on_a_switch_that_has_no_way_on_and_so_do_not_die_with_it` in `tests/rollout/test_dead_links.py`. A last
-segment that still reaches one port does not refuse: `tests/rollout/test_open_failures.py`.
+`test_packets_do_not_wait_on_a_switch_that_has_no_way_on_and_so_do_not_die_with_it` in `tests/rollout/test_dead_links.py`.
 
-**Cost.** One new message between nodes. An endpoint's 128 MB now serve what several switches buffered before.
+**Two gaps, from a review of this fix.** A switch that came back repeated its refusals only *behind* its `Rebind`, by when its source had
+sent it a whole buffer. They now go ahead of it (`tests/forwarding/test_order.py`). And a last segment that still reached its own rack
+went on running packets for the others, which then had no way out. It now refuses if its switch has lost every other switch
+(`tests/rollout/test_dead_links.py`). To refuse whenever any port is out of reach would let one dead rack stop all the others.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Cost.** One new message between nodes. An endpoint's 128 MB now serve what several switches buffered before. In the second gap,
+the rack's packets to itself wait with the rest.

@@ -101,3 +101,17 @@ def test_a_port_does_not_wait_for_ever_for_a_switch_that_was_to_resume_packets()
     while any(node.needs_tick for node in scene.nodes.values()):
         scene.tick_all()
     assert len(scene.delivered) == 3
+
+
+@pytest.mark.parametrize("asker", ["west", "a"])
+def test_a_hop_that_returns_with_no_way_on_is_sent_no_buffered_packet(asker):
+    scene = Scene(stateless(1))
+    cut_off_and_buffer(scene, 5)
+    scene.kill("b")
+    scene.kill("d")
+    scene.take_down("c")
+    scene.retry(asker)
+    scene.run()
+    assert "a" in scene.progress(1)["west"].restored
+    assert scene.progress(1)["west"].buffered
+    assert not scene.progress(1)["a"].buffered

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Ingress, Resume, Run
+from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Forward, Import, Ingress, Resume, Run
 from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
@@ -229,10 +229,27 @@ class Closing:
         if generation.superseded or not (generation.dead or generation.refused or vertex.has_refused):
             return
         carries_packets = isinstance(vertex.entry.action, Forward | Run) and not vertex.entry.watched
-        if carries_packets and vertex.has_no_way_on != vertex.has_refused:
-            vertex.has_refused = not vertex.has_refused
-            for source in sorted(set(vertex.sources) - generation.dead):
-                self._traffic.send(source, Refuse(generation.number, vertex.index, vertex.has_refused))
+        if not carries_packets:
+            return
+        is_stuck = vertex.has_no_way_on or self._strands_some(vertex)
+        if is_stuck != vertex.has_refused:
+            vertex.has_refused = is_stuck
+            for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
+                self._traffic.send(source, Refuse(generation.number, vertex.index, is_stuck))
+
+    def _strands_some(self, vertex: Vertex) -> bool:
+        """Whether this switch has lost all other switches, and an entry needs them for some of its ports.
+
+        It cannot tell those packets from the others before it has run them, and then they have no way out.
+        So the others wait too. A port that is merely down does not count, or it would stop all the rest.
+        """
+        generation, endpoints = vertex.generation, self._traffic.endpoints
+        if any(neighbour not in endpoints for neighbour in generation.live_neighbours()):
+            return False
+        for group, hops in vertex.entry.groups.items():
+            if group != TO_STANDBY and hops and not any(hop.node in endpoints for hop in hops):
+                return True
+        return False
 
     def _is_left_to_an_entrance(self, place: NoRoute) -> bool:
         """Whether a later `Ingress` is to take these packets, in order with the others of their port."""

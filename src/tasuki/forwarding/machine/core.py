@@ -280,11 +280,11 @@ class NodeMachine:
                 self._hand_overs.receive_repeated(vertex, message)
         elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
             self._hand_overs.receive_cells(vertex, message)
-        elif neighbour in generation.dead:
-            self._receive_from_lost(neighbour, generation, message)
         elif isinstance(message, Refuse):
             self._rebinding.hear_refusal(generation, Hop(neighbour, message.entry), stands=message.stands)
             self._awaited = None
+        elif neighbour in generation.dead:
+            self._receive_from_lost(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:

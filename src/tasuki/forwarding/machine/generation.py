@@ -308,7 +308,6 @@ class Generation:
         """Brings a neighbour's edges up again. Gives the far end of each that this node has closed."""
         del self.recovering[neighbour]
         self.dead.remove(neighbour)
-        self.refused = {hop for hop in self.refused if hop.node != neighbour}  # It repeats those that stand.
         self.restored[neighbour] = lost_packets
         self.unjoined.discard(neighbour)
         if neighbour in self.routes.invitations:

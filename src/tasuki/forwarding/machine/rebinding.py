@@ -41,6 +41,8 @@ class Rebinding:
 
     def lose(self, generation: Generation, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
+        # It repeats the refusals that stand, ahead of its next `Rebind`.
+        generation.refused = {hop for hop in generation.refused if hop.node != neighbour}
         if neighbour in generation.recovering:
             self._stop_awaiting(generation, neighbour)
             may_return = True
@@ -123,6 +125,9 @@ class Rebinding:
             self._traffic.send(neighbour, Claim(generation.number, segment))
         for switch in sorted(generation.resumed):
             self._traffic.send(neighbour, Resumed(generation.number, switch))
+        for vertex in generation.vertices:
+            if vertex.has_refused and neighbour in vertex.entry.sources:
+                self._traffic.send(neighbour, Refuse(generation.number, vertex.index))
         self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour]))
         generation.recovering[neighbour] = Recovery.PROMISED
 
@@ -130,9 +135,6 @@ class Rebinding:
         self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, lost_packets):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
-        for vertex in generation.vertices:
-            if vertex.has_refused and neighbour in vertex.sources:
-                self._traffic.send(neighbour, Refuse(generation.number, vertex.index))
         self._refresh(generation)
 
     def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:
