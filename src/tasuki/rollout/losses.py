@@ -126,7 +126,15 @@ def _read_balances(situation: Situation, closed: Generation) -> int | None:
     tallies = situation.state.tallies
     balance = sum(tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
     unreported = sum(_unreported(situation, closed, name) for name in situation.endpoints_of(closed))
-    return max(0, balance + max(closed.unseen, _unwitnessed_copies(situation, closed)) + unreported)
+    unseen = 0 if _have_all_sources_reported(situation, closed) else closed.unseen
+    return max(0, balance + max(unseen, _unwitnessed_copies(situation, closed)) + unreported)
+
+
+def _have_all_sources_reported(situation: Situation, closed: Generation) -> bool:
+    """Say whether each endpoint and copier has given its final counts, as one does that was only silent."""
+    sources = closed.routing.copiers.union(situation.endpoints_of(closed))
+    has_closed = (closed.number in situation.state.tallies[source].closed for source in sources)
+    return not closed.restarted and all(has_closed)
 
 
 def _has_buffered(situation: Situation, closed: Generation) -> bool:
