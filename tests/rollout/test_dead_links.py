@@ -147,3 +147,49 @@ def test_packets_are_kept_from_the_moment_that_a_rebuilt_copy_is_loaded():
         cluster.wait(4)
     idle(cluster, 3)
     assert all(packet.delivered for packet in cluster.promises.packets[first:])
+
+
+@pytest.mark.parametrize("planes", [2, 4])
+def test_a_pod_that_loses_all_its_links_at_once_has_its_drops_counted_in_time(planes):
+    cluster = Scenario(small_clos(pods=3, planes=planes, spines=4))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    switches = cluster.fabric.switches
+    pod = switches[cluster.fabric.neighbours[RACKS[0]][0]].domain
+    for link in cluster.fabric.links:
+        if (switches[link.a].domain == pod) != (switches[link.b].domain == pod):
+            cut_links(cluster, link.a, [link.b])
+    cluster.wait(1)
+    idle(cluster, 5)
+    assert is_all_counted(cluster)
+
+
+def test_no_packet_with_a_path_is_lost_on_a_last_segment_that_reaches_only_its_own_rack():
+    cluster = Scenario()
+    build, leaves = cluster.build("a", "x"), cluster.fabric.neighbours[RACKS[0]]
+    cluster.acknowledge(
+        "a", build, cluster.propose("a", build, frozenset(cluster.fabric.switches) - {*leaves})
+    )
+    cluster.settle()
+    [route, *_] = [each for each in cluster.leader.state.current("a").routing.routes if each.share]
+    cluster.leader, cluster.has_election = None, False
+    cut_links(cluster, route.path[0], set(cluster.fabric.neighbours[route.path[0]]) - {RACKS[0]})
+    cluster.wait(10)
+    first = len(cluster.promises.packets)
+    cluster.wait(5)
+    cluster.has_election = True
+    idle(cluster, 15)
+    assert all(packet.delivered for packet in cluster.promises.packets[first:])
+
+
+def test_a_port_that_is_down_holds_up_no_other_on_its_last_segment():
+    cluster = Scenario()
+    build, leaves = cluster.build("a", "x"), cluster.fabric.neighbours[RACKS[0]]
+    cluster.acknowledge(
+        "a", build, cluster.propose("a", build, frozenset(cluster.fabric.switches) - {*leaves})
+    )
+    cluster.settle()
+    cluster.leader, cluster.has_election = None, False
+    cluster.wiring.kill(build.chain.service.ports[1].endpoint)
+    cluster.wait(5)
+    idle(cluster, 1)
+    assert all(packet.delivered for packet in cluster.promises.packets if packet.to_port == 1)

@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.control.views import deployments as views
 from tasuki.forwarding import Ingress
-from tasuki.rollout import Generation, Stage, intent, maintenance_progress
+from tasuki.rollout import Generation, Stage, intent, maintenance_progress, packet_counts
 from tasuki.rollout.losses import neighbours_in
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_fabric_changes import Refit
@@ -205,3 +205,34 @@ def test_a_new_leader_passes_on_no_sweep_that_the_last_had_ordered():
     cluster.out_of_reach.clear()
     elect_and_check_accounts(cluster)
     assert machine.counts()["a"]["no_path"] == dropped
+
+
+def test_packets_are_not_swept_once_a_cut_has_healed_though_the_controllers_are_not_back():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 4))
+    cut_off(cluster, set(cluster.fabric.neighbours[RACKS[4]]))
+    cluster.wait(12)
+    assert cluster.leader.state.current("a").silent_waits
+    cluster.wiring.cut.clear()
+    cluster.wait(1)
+    first = len(cluster.promises.packets)
+    cluster.wait(6)
+    heal(cluster)
+    idle(cluster, 5)
+    assert all(packet.delivered for packet in cluster.promises.packets[first:])
+
+
+def test_a_rack_that_returns_from_a_partition_takes_back_the_losses_that_were_only_feared():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 4))
+    rack = whole_rack(cluster, RACKS[4])
+    cluster.out_of_reach |= rack
+    cluster.wait(1)
+    cut_off(cluster, rack)
+    cluster.wait(12)
+    heal(cluster)
+    cluster.settle()
+    idle(cluster, 3)
+    counts = packet_counts(cluster.leader.state)["a"]
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    assert counts["no_path"] + counts["switch_failure"] == lost

@@ -9,8 +9,8 @@ generation goes ahead all the same, so that no other flow waits, and the groups 
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
 be slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back,
-and the leader keeps *sweeping* its packets, to count them in time. Nothing else makes packets expire, so they
-outlast any time with no leader.
+and the leader keeps *sweeping* its packets, to count them in time, until the switches answer their neighbours.
+Nothing else makes packets expire, so they outlast any time with no leader.
 """
 
 import math
@@ -279,6 +279,39 @@ def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Grou
     return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
 
 
+def awaited_switches(situation: Situation) -> frozenset[str]:
+    """Return the silent switches, if packets may be waiting for any. Their neighbours are to probe them."""
+    is_any_waiting = any(generation.silent_waits for generation in situation.state.generations.values())
+    return _silent_switches(situation) if is_any_waiting else frozenset()
+
+
+def _likely_awake(situation: Situation) -> frozenset[str]:
+    """Return the silent switches that answer a neighbour, and those behind them, which nobody can probe."""
+    silent, neighbours = _silent_switches(situation), situation.fabric.neighbours
+    ahead, unknown = [], set()
+    for switch in silent:
+        in_reach = filter(situation.up, neighbours[switch])
+        outcomes = {situation.observed.reports[each].probed.get(switch) for each in in_reach}
+        if True in outcomes:
+            ahead.append(switch)
+        elif not outcomes:
+            unknown.add(switch)
+    awake = set(ahead)
+    while ahead:
+        behind = unknown.intersection(neighbours[ahead.pop()]) - awake
+        awake |= behind
+        ahead += behind
+    return frozenset(awake)
+
+
+def _has_a_path_unheard(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether the switches that a group waits for are running, and only the control plane misses them."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if wait is None or release is None or not (awake := _likely_awake(situation)):
+        return False
+    return _Outlook(situation, release, generation.routing).has_route_if_they_wake(wait, awake)
+
+
 def _silent_switches(situation: Situation) -> frozenset[str]:
     """Return the switches that are silent, and would carry traffic if they woke."""
     leaving = situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED))
@@ -316,6 +349,9 @@ class _Outlook:
         if wait.node in self._outage.draining:
             return self._has_route(wait, self._returning - self._outage.draining, self._dead_links)
         return self._has_route(wait, self._returning, self._dead_links)
+
+    def has_route_if_they_wake(self, wait: Wait, switches: frozenset[str]) -> bool:
+        return self._has_route(wait, self._returning | switches, self._dead_links)
 
     def has_route_if_silent_wake(self, wait: Wait) -> bool:
         can_hold_packets = wait.node not in self._outage.draining
@@ -390,7 +426,8 @@ def _sweep_intervals_s(situation: Situation) -> dict[tuple[str, str], float]:
         for group in _buffering(situation, generation):
             if not situation.up(group.node):
                 continue
-            if _may_wait_in_vain(situation, generation, group):
+            is_doubtful = _may_wait_in_vain(situation, generation, group)
+            if is_doubtful and not _has_a_path_unheard(situation, generation, group):
                 every_s = policy.sweep_for_silent_every_s
             else:
                 every_s = math.inf if state.pending(generation.deployment) else policy.sweep_every_s

@@ -6,9 +6,12 @@ wherever the leader has a doubt:
 - A link that broke between two live nodes is in *hold-down*. It stays there until both ends have reached each
   other again, and a little longer, in case it flaps. While their probes fail it is *dead*.
 - A switch with several dead links may have lost more. It probes all of them at once, since routes would
-  find them out one by one, and take seconds over each.
+  find them out one by one, and take seconds over each. Likewise a domain that has lost several of its links
+  to others probes the rest of those, since its machine may be cut off.
 - A node that is out of the leader's reach may or may not be forwarding. Its neighbours probe the links that
   routes cross, so that those fail if it is not, whether or not there is any traffic.
+- While packets wait for silent switches, all their neighbours probe them. A cut may heal seconds before the
+  controllers are back, and packets that have a path again must not be swept.
 """
 
 from collections import Counter, defaultdict
@@ -23,11 +26,10 @@ def advance(situation: Situation) -> None:
     """Bring the hold-downs and the nodes' probes up to date with the reports."""
     _end_hold_downs(situation)
     _hold_down_broken_links(situation)
-    suspects = _with_several_dead_links(situation)
-    for switch in suspects:
-        for neighbour, has_answered in situation.observed.reports[switch].probed.items():
-            if not has_answered and situation.in_service(neighbour):
-                situation.state.hold_downs.setdefault(link_name(switch, neighbour), situation.now_s)
+    suspects = sorted(_suspect_links(situation))
+    for node, neighbour in suspects:
+        if situation.observed.reports[node].probed.get(neighbour) is False:
+            situation.state.hold_downs.setdefault(link_name(node, neighbour), situation.now_s)
     _order_probes(situation, suspects)
 
 
@@ -106,21 +108,46 @@ def _needed_links(situation: Situation) -> set[str]:
 # Probes
 
 
-def _with_several_dead_links(situation: Situation) -> list[str]:
+def _suspect_links(situation: Situation) -> set[tuple[str, str]]:
+    """Return the links that may have failed along with others, each with the end that is to probe it."""
+    fabric, suspects = situation.fabric, set[tuple[str, str]]()
     dead_links = Counter(end for ends in situation.dead_links() for end in ends)
-    return sorted(node for node, count in dead_links.items() if count > 1 and situation.in_service(node))
+    for node, count in dead_links.items():
+        if count > 1:
+            suspects.update((node, neighbour) for neighbour in fabric.neighbours[node])
+    domains = _with_several_broken_links(situation)
+    for link in fabric.links if domains else ():
+        ends = {fabric.switches[link.a].domain, fabric.switches[link.b].domain}
+        if len(ends) > 1 and not ends.isdisjoint(domains):
+            suspects.add((link.a, link.b))
+    return {ends for ends in suspects if all(map(situation.in_service, ends))}
 
 
-def _order_probes(situation: Situation, suspects: list[str]) -> None:
+def _with_several_broken_links(situation: Situation) -> set[str]:
+    """Return the domains with several links to others in hold-down, for which no silent node is to blame."""
+    switches, broken = situation.fabric.switches, Counter[str]()
+    long_ago_s = situation.now_s - situation.policy.suspect_a_cut_after_s
+    for link, since_s in situation.state.hold_downs.items():
+        ends = link_ends(link)
+        domains = {switches[end].domain for end in ends if end in switches and situation.up(end)}
+        if len(domains) > 1 and since_s <= long_ago_s:
+            broken.update(domains)
+    return {domain for domain, count in broken.items() if count > 1}
+
+
+def _order_probes(situation: Situation, suspects: list[tuple[str, str]]) -> None:
     state = situation.state
     probes: dict[str, set[str]] = defaultdict(set)
     for a, b in map(link_ends, state.hold_downs):
         probes[a].add(b)
         probes[b].add(a)
-    for switch in suspects:
-        probes[switch].update(filter(situation.in_service, situation.fabric.neighbours[switch]))
+    for node, neighbour in suspects:
+        probes[node].add(neighbour)
     for neighbour, silent in _links_to_silent_nodes(situation):
         probes[neighbour].add(silent)
+    for silent in buffering.awaited_switches(situation):
+        for neighbour in filter(situation.up, situation.fabric.neighbours[silent]):
+            probes[neighbour].add(silent)
     for node in sorted(probes.keys() | state.nodes.probing):
         if probes[node] != state.node(node).probes:
             situation.update_node(node, probes=frozenset(probes[node]))

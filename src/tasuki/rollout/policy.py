@@ -40,6 +40,8 @@ class Policy:
     """The same, while flows have no other path."""
     probe_after_s: float = 0.25
     """Its neighbours probe a node that is out of reach this long. Most often its death is known by then."""
+    suspect_a_cut_after_s: float = 0.4
+    """Links that broke this long ago point to a cut. Until then one of their ends may prove to be silent."""
     sweep_every_s: float = 10.0
     """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
     sweep_for_silent_every_s: float = 1.5

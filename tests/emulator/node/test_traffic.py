@@ -7,11 +7,13 @@ import multiprocessing
 import os
 import select
 import signal
+import socket
 import time
 from collections import Counter
 
 import pytest
 
+from tasuki.emulator.node.load import MachineLoad
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
@@ -230,3 +232,15 @@ async def test_a_tap_shows_the_tag_and_the_packet_both_ways(start_rig):
     packet = b"\x00\x64" + Packet(0, 0).frame()
     assert sorted(seen) == [(False, packet), (True, packet)]
     assert not rig.counts(NO_DEPLOYMENT)
+
+
+async def test_a_dial_that_no_kernel_answers_gets_no_longer_than_a_probe(start_rig, monkeypatch):
+    """A listener whose backlog is full loses every SYN, as a cut does. One that takes it may just be slow."""
+    monkeypatch.setattr(MachineLoad, "is_full", lambda *_: False)
+    rig = await start_rig(elsewhere={"b", "d"}, one_machine=False)
+    cut, slow = ((each.host, each.port) for each in (rig.directory.nodes[name].link for name in "bd"))
+    with socket.create_server(cut, backlog=0), socket.create_connection(cut), socket.create_server(slow):
+        rig.nodes["a"].install(stateless(1)["a"])
+        links = rig.nodes["a"]._links
+        await until(lambda: {"b", "d"} <= links._dials.keys())
+        await until(lambda: [links._dead_interval(links.by_neighbour[name]) for name in "bd"] == [1, 3])

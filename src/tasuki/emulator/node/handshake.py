@@ -5,7 +5,7 @@ import contextlib
 import os
 import socket
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from tasuki import tcp
 from tasuki.wire.directory import Address, Directory
@@ -47,16 +47,19 @@ class Handshake:
         self._directory = directory
         self._neighbours = {directory.nodes[neighbour].device_id: neighbour for neighbour in neighbours}
 
-    async def dial(self, neighbour: str) -> socket.socket:
+    async def dial(self, neighbour: str, on_connect: Callable[[], None] = lambda: None) -> socket.socket:
+        """`on_connect` is called once the neighbour's kernel is known to be in reach."""
         here, there = self._directory.nodes[self._name], self._directory.nodes[neighbour]
         loop, local = asyncio.get_running_loop(), here.link.host == there.link.host
         with contextlib.ExitStack() as on_failure:
             if local:
+                on_connect()
                 connection = on_failure.enter_context(socket.socket(socket.AF_UNIX))
                 connection.setblocking(False)
                 await _connect_locally(connection, there.link)
             else:
                 connection = on_failure.enter_context(await tcp.connect(there.link.host, there.link.port))
+                on_connect()
             nonce = os.urandom(_NONCE_BYTES)
             await loop.sock_sendall(connection, _HELLO.pack(here.device_id, nonce))
             nonces = nonce + await _read(connection, _NONCE_BYTES)

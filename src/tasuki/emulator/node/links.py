@@ -9,6 +9,7 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from functools import partial
 
 import structlog
 
@@ -68,6 +69,8 @@ class Links:
         self._directory = directory
         self.recable(cabling)
         self._dials: dict[str, asyncio.Task[None]] = {}
+        # The neighbours whose kernel has not answered the present dial.
+        self._unconnected: set[str] = set()
         self._watched: frozenset[str] = frozenset()
         # For how many checks this process has watched a probe or a dial go unanswered.
         self._silent_checks: dict[Link, int] = {}
@@ -215,20 +218,24 @@ class Links:
         if process_state is ProcessState.WORKING:
             return _FENCES_WHEN_WORKING
         full = process_state is ProcessState.UNKNOWN and self._load.is_full(time.monotonic())
-        return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
+        # A kernel accepts a connection with no turn of its process, so that takes no longer than a probe.
+        is_one_step = link.session or (link.neighbour in self._unconnected and not full)
+        return (_FENCES_WHEN_FULL if full else 1) * (1 if is_one_step else _FENCES_PER_DIAL)
 
     # Opening sessions
 
     def _dial(self, link: Link) -> None:
         if link.neighbour not in self._dials:
             self._silent_checks[link] = 0
+            self._unconnected.add(link.neighbour)
             self._dials[link.neighbour] = self._loop.create_task(self._keep_dialling(link))
 
     async def _keep_dialling(self, link: Link) -> None:
+        on_connect = partial(self._unconnected.discard, link.neighbour)
         while link.session is None:
             queued = self._queued(link)
             try:
-                connection = await self._handshake.dial(link.neighbour)
+                connection = await self._handshake.dial(link.neighbour, on_connect)
             except OSError as error:
                 # A failure says nothing about a generation that was installed after the dial began.
                 if self._queued(link) > queued:
