@@ -9,7 +9,7 @@ generation goes ahead all the same, so that no other flow waits, and the groups 
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
 be slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back,
-and the leader keeps *sweeping* its packets, to count them in time, until the switches answer their neighbours.
+and the leader keeps *sweeping* its packets, to count them in time, until those switches answer a probe.
 Nothing else makes packets expire, so they outlast any time with no leader.
 """
 
