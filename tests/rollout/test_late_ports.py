@@ -118,3 +118,41 @@ def test_all_that_a_restarted_rack_has_no_room_for_is_counted_for_its_tenant():
     machine.bar_strays(lambda vni: True)
     idle(cluster, 5)
     assert packet_counts(cluster.leader.state)["a"]["no_path"] - before == packets
+
+
+def send_unchecked(cluster: Scenario, port, packets: int) -> None:
+    cluster.wiring.processes[port.endpoint].machine.enter(record(0, datagram(port.vni, bytes(20))) * packets)
+
+
+def test_a_new_deployment_gets_nothing_that_was_sent_before_it_existed():
+    cluster = Scenario()
+    build = cluster.build("a", "x")
+    send_unchecked(cluster, build.chain.service.ports[0], 5)
+    cluster.answer(cluster.send_version("a", build))
+    cluster.settle()
+    idle(cluster, 3)
+    counts = packet_counts(cluster.leader.state)
+    assert counts[NO_DEPLOYMENT] == {"unknown_vni": 5}
+    assert counts["a"]["entered"] == sum(packet.deployment == "a" for packet in cluster.promises.packets)
+
+
+def test_a_rack_that_wakes_gives_a_vnis_new_user_nothing_that_may_be_the_last_ones():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.deploy("b", "x", racks=(0, 2))
+    ports = cluster.build("a", "x", racks=(0, 2)).chain.service.ports
+    cluster.change(cluster.delete, cluster.leader, "a")
+    cluster.settle()
+    rack = cluster.wiring.processes[RACKS[2]]
+    rack.paused = True
+    idle(cluster, 3)
+    build = cluster.build("b", "x", racks=(0, 2))
+    service = replace(build.chain.service, ports=ports)
+    cluster.send_version("b", replace(build, chain=replace(build.chain, service=service)))
+    idle(cluster, 5)
+    assert is_live(cluster, "b")
+    before = packet_counts(cluster.leader.state)["b"]
+    send_unchecked(cluster, ports[1], 5)
+    rack.paused = False
+    idle(cluster, 5)
+    assert packet_counts(cluster.leader.state)["b"] - before == {"entered": 5, "no_path": 5}

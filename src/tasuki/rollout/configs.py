@@ -58,7 +58,8 @@ def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> di
     served = {}
     for deployment in dict.fromkeys(deployments):
         current = state.current(deployment)
-        release = state.release(current.release) if current else None
+        # After a stop it has no routes yet, and its hosts may be sending all the same.
+        release = state.release(current.release if current else state.deployments[deployment].serving)
         for port in release.chain.service.host_ports if release else ():
             if port.endpoint == endpoint:
                 served[port.vni] = deployment

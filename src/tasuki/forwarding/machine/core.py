@@ -192,7 +192,14 @@ class NodeMachine:
         if self._name in self._traffic.endpoints:
             self._traffic.sort_output()
             self._traffic.strays.announce(ports)
+            for vni in self._uncommitted_vnis().difference(ports or ()):
+                if packets := self._traffic.strays.start_afresh(vni):
+                    self._traffic.count_strays(None, packets)
             self._traffic.loop.keep_strays(self._traffic.strays.wanted_bytes)
+
+    def _uncommitted_vnis(self) -> set[int]:
+        dormant = (each for each in self._generations.values() if not each.awake)
+        return {vertex.vni for each in dormant for vertex in each.vertices if vertex.vni is not None}
 
     def bar_strays(self, has_other_senders: Callable[[int], bool]) -> None:
         """Keeps out the strays of each VNI whose senders were not checked as they are from now on."""

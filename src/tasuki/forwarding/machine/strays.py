@@ -4,6 +4,9 @@ An endpoint that has restarted, or that wakes from a pause, reads its sockets be
 So it keeps such *strays*: all of them until its first config, those of a port that the leader has announced
 until its routes have come, and any others for a moment. When the port opens they enter, ahead of later ones.
 
+But they must not reach a deployment that they were not sent to. So those that are here before their port has
+even been committed are given up, and those of a VNI that has changed hands unseen are only counted.
+
 Time is counted in the node's retries, so a pause ages nothing.
 """
 
@@ -45,10 +48,32 @@ class Strays:
         self._overflow: Counter[int | None] = Counter()
         self._retries = 0
         self.arrivals = 0
+        # By VNI, the deployment whose port has left it, the latest last.
+        self._last_users: dict[int, str] = {}
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
         self.ports = ports
         self.unclaimed.clear()
+
+    def note_closed_port(self, vni: int, deployment: str) -> None:
+        self._last_users.pop(vni, None)
+        self._last_users[vni] = deployment
+        if len(self._last_users) > _MOST_REMEMBERED_VNIS:
+            del self._last_users[next(iter(self._last_users))]
+
+    def start_afresh(self, vni: int) -> int:
+        """Gives up all that came before a port that is about to open. Says how many packets that was."""
+        self._last_users.pop(vni, None)
+        packets = sum(lot.packets for lot in self.take(vni))
+        if packets:
+            self.unclaimed[vni] += packets
+        return packets
+
+    def take_for(self, vni: int, deployment: str) -> deque[Lot]:
+        """Takes a port's lots as it opens. They are barred if they may have been meant for another."""
+        if self._last_users.pop(vni, deployment) != deployment and vni in self.lots:
+            self.bar(vni)
+        return self.take(vni)
 
     @property
     def are_ageing(self) -> bool:

@@ -380,7 +380,7 @@ class Traffic:
         self.sort_output()
         for vni, entrance in self._entrances.items():
             if isinstance(vni, int) and entrance.has_input:
-                for lot in self.strays.take(vni):
+                for lot in self.strays.take_for(vni, entrance.generation.routes.deployment):
                     if lot.is_barred:
                         self.count_strays(entrance.generation.routes.deployment, lot.packets)
                     else:
@@ -456,6 +456,7 @@ class Traffic:
         for key in [key for key, entrance in self._entrances.items() if entrance is vertex]:
             if isinstance(key, int):
                 self.loop.set_ingress(key, None)
+                self.strays.note_closed_port(key, vertex.generation.routes.deployment)
             del self._entrances[key]
         self._behind_a_backlog.discard(vertex)
         self.deliveries.pop(_HOSTS + vertex.tag, None)
