@@ -6,10 +6,13 @@ from array import array
 import pytest
 
 from tasuki.forwarding.packets import REVISIONS, PacketLoop
+from tasuki.rollout import RouteBatch
 from tasuki.writes import feeding
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.world import Weather
-from tests.simulator.writes import WritingLeader, WritingWorld
+from tests.simulator.writes import TABLES, WritingLeader, WritingWorld
 
 SEEDS = 96
 SEEDS_PER_TEST = 8
@@ -116,3 +119,22 @@ def test_no_write_is_answered_while_a_rack_that_is_cut_off_could_stamp_the_old_e
     world.out_of_reach.clear()
     world.wiring.cut.clear()
     world.settle()  # Each packet is checked as it is delivered.
+
+
+def test_old_rows_are_kept_while_half_processed_packets_are_buffered():
+    world = WritingWorld(0, Weather(edits=0, maintenance=0), fabric=small_clos(pods=3))
+    world.settle()
+    world.send_version("a", Scenario.build(world, "a", "xy", blocks=8, copies=1))
+    world.settle()
+    [first], [second] = world.leader.state.current("a").hosts
+    assert first != second
+    SlowJobs(world, lambda job: isinstance(job, RouteBatch))
+    world.wiring.cut |= {frozenset((second, each)) for each in world.fabric.neighbours[second]}
+    for value in range(1, 200):
+        world.tick(world.send_packets)
+        world.tick(lambda value=value: world.leader.write("a", {(table, 0): value for table in TABLES}))
+    world.wiring.cut.clear()
+    for _ in range(20):
+        world.tick(lambda: None)
+    counts = [process.machine.counts().get("a", {}) for process in world.wiring.processes.values()]
+    assert not any("too_late" in each for each in counts)

@@ -28,6 +28,7 @@ software. `stopping` and `restoring` take a cluster down and up. `status`, `fore
 from tasuki.rollout import custody, forecast, intent, reconciler, restoring, stopping, tenancy
 from tasuki.rollout.accounts import packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
+from tasuki.rollout.buffering import buffers_begun_packets
 from tasuki.rollout.clock import SteadyClock
 from tasuki.rollout.freshness import Freshness, stale_counts_s
 from tasuki.rollout.generations import admits_packets, still_carrying
@@ -124,6 +125,7 @@ __all__ = [
     "Version",
     "add_cells",
     "admits_packets",
+    "buffers_begun_packets",
     "custody",
     "forecast",
     "hosts_of",

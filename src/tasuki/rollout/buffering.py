@@ -69,6 +69,16 @@ def may_be_buffering(situation: Situation, deployment: str) -> bool:
     return False
 
 
+def buffers_begun_packets(situation: Situation, generations: Iterable[Generation]) -> bool:
+    """Say whether switches buffer packets that may have met some entries, other than for silent switches."""
+    for generation in generations:
+        for group in _buffering(situation, generation):
+            is_swept_soon = _wait_at(generation, group) in generation.silent_waits
+            if group.node in situation.fabric.switches and not is_swept_soon:
+                return True
+    return False
+
+
 def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
     """Yield the groups at which nodes report packets."""
     if generation.number not in situation.observed.troubled:

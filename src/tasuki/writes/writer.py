@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Situation, version_key
+from tasuki.rollout import Situation, buffers_begun_packets, version_key
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
 
@@ -154,7 +154,9 @@ class Writer:
                 writes.follow(situation, state.deployments[name], generations)
             if writes.has_garbage:
                 self._to_save[name] = None
-            if writes.revision:
+            if writes.revision and buffers_begun_packets(situation, generations):
+                writes.live_since.clear()  # They may need any of the old rows, however long they wait.
+            elif writes.revision:
                 self._consider_compacting(writes, is_settled=len(generations) <= 1)
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
