@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
@@ -115,3 +115,31 @@ def test_a_hop_that_returns_with_no_way_on_is_sent_no_buffered_packet(asker):
     assert "a" in scene.progress(1)["west"].restored
     assert scene.progress(1)["west"].buffered
     assert not scene.progress(1)["a"].buffered
+
+
+def order_after_a_stall_in_a_flip(stall_s):
+    scene, second = Scene(stateless(1)), Graph(2)
+    out = second.add("d", Forward(), {0: (second.add("east", Deliver(2)),)})
+    second.add("west", Ingress(1, (1.0,)), {0: (second.add("c", Run(0, 1), {2: (out,)}),)})
+    scene.prepare(second.routes())
+    scene.paused.add("a")
+    scene.send("west", VNI, frame(0, 0))
+    scene.flip(second.routes())
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    for _ in range(round(stall_s / TICK_S)):
+        scene.tick_all()
+    scene.resume("a")
+    scene.run()
+    return [packet.number for _, packet in scene.delivered]
+
+
+def test_a_stall_that_is_too_short_to_be_a_failure_reorders_no_flow_in_a_flip():
+    assert order_after_a_stall_in_a_flip(1) == [0, 1]
+
+
+@pytest.mark.xfail(
+    reason="A port gives up on old routes after 2 s, or one slow switch would stop it.", strict=True
+)
+def test_nor_does_a_switch_that_is_short_of_a_core_for_longer():
+    assert order_after_a_stall_in_a_flip(3) == [0, 1]

@@ -10,7 +10,8 @@ from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Close, Confirm, Refuse, Resumed, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
-ORDER_WAIT_TICKS = 3
+# A stall on the old routes ends, or is fenced as a failure, within half of that.
+ORDER_WAIT_TICKS = 40
 # How many its ports wait for the packets that its switches resume, which may be a full buffer.
 RESUME_WAIT_TICKS = 40
 
