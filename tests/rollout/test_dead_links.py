@@ -4,10 +4,11 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import hosts_of, intent, lost_copies, packet_counts
+from tasuki.rollout import RouteBatch, hosts_of, intent, lost_copies, packet_counts
 from tasuki.rollout.state import link_name
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_partitions import RACKS, first_switch, idle, is_live, progress
+from tests.rollout.test_partitions import RACKS, first_switch, heal, idle, is_live, progress
+from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.tenants import MODEL
 
 
@@ -193,3 +194,25 @@ def test_a_port_that_is_down_holds_up_no_other_on_its_last_segment():
     cluster.wait(5)
     idle(cluster, 1)
     assert all(packet.delivered for packet in cluster.promises.packets if packet.to_port == 1)
+
+
+def send_across(cluster: Scenario, packets: int) -> list:
+    port = cluster.build("a", "x").chain.service.ports[0]
+    for _ in range(packets):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 2))
+    return cluster.promises.packets[-packets:]
+
+
+def test_a_planner_that_takes_a_minute_over_a_repair_costs_no_buffered_packet():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x")
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    cut_links(cluster, RACKS[0], cluster.fabric.neighbours[RACKS[0]])
+    cluster.wait(5)
+    sent = send_across(cluster, 20)
+    idle(cluster, 60)
+    heal(cluster)
+    idle(cluster, 1)
+    slow.finish()
+    cluster.settle()
+    assert all(packet.delivered for packet in sent)

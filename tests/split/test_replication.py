@@ -159,6 +159,14 @@ def test_a_clone_whose_cell_was_lost_is_dropped_and_never_gets_another_packets_v
     assert out_of(switch.process(p4.PASS_PORT, second.frame)) == 8
 
 
+@pytest.mark.xfail(reason="A segment has only one way to drop, which is counted as `program`.", strict=True)
+def test_a_clone_whose_cell_was_lost_does_not_end_as_one_that_its_program_dropped():
+    switch = p4.Interpreter(*cloning_wide_fields([p4.WHOLE_ENVELOPES]))
+    _, clone = switch.process_copies(1, frame(a=3))
+    switch.state.registers.clear()
+    assert not switch.process(p4.PASS_PORT, clone.frame).dropped
+
+
 def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_an_edit():
     budget_bytes = p4.envelope_bytes(cloning_wide_fields()[0]) - 1
     program, _, first = split_with_what_fits(cloning_wide_fields, partial(split_within, budget_bytes), None)
