@@ -143,3 +143,17 @@ def test_a_stall_that_is_too_short_to_be_a_failure_reorders_no_flow_in_a_flip():
 )
 def test_nor_does_a_switch_that_is_short_of_a_core_for_longer():
     assert order_after_a_stall_in_a_flip(3) == [0, 1]
+
+
+def test_a_hop_that_is_recalled_in_the_turn_in_which_it_finds_its_links_dead_is_sent_none():
+    scene = Scene(stateless(1))
+    cut_off_and_buffer(scene, 5)
+    scene.down.update("bcd")
+    scene.retry("west")
+    [recall] = scene.queues.pop(("west", "a"))
+    scene.nodes["a"].end_session("b")
+    scene.nodes["a"].end_session("d")
+    scene.nodes["a"].receive("west", recall)
+    scene.pump("a")
+    scene.run()
+    assert scene.progress(1)["west"].buffered

@@ -220,6 +220,12 @@ class Closing:
             self.resume_wait_ticks.pop(vertex, None)
         return vertex in self.resume_wait_ticks
 
+    def review_refusals(self, generation: Generation) -> None:
+        """Brings them up to date at once. Otherwise that waits until the entries are examined."""
+        for vertex in generation.vertices:
+            if vertex.is_open:
+                self._refuse_while_stuck(vertex)
+
     def _refuse_while_stuck(self, vertex: Vertex) -> None:
         """Asks its sources to buffer their packets while it can pass none on.
 

@@ -125,6 +125,7 @@ class Rebinding:
             self._traffic.send(neighbour, Claim(generation.number, segment))
         for switch in sorted(generation.resumed):
             self._traffic.send(neighbour, Resumed(generation.number, switch))
+        self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:
                 self._traffic.send(neighbour, Refuse(generation.number, vertex.index))
