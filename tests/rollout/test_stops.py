@@ -137,6 +137,19 @@ def test_a_drain_that_is_asked_for_during_a_stop_cuts_no_rack_off():
     assert version_met(world, "a") == 1
 
 
+def test_a_leave_to_drop_that_is_withdrawn_during_a_stop_cuts_no_rack_off():
+    world = Scenario()
+    world.deploy("a", "xy")
+    leaves = world.fabric.endpoints[min(world.fabric.endpoints)].switches
+    world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=True)
+    world.until(lambda: world.leader.state.current("a").routing.stranded)
+    stop(world)
+    world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=False)
+    start(world)
+    world.wait(15)
+    assert not world.leader.state.current("a").routing.stranded
+
+
 def test_a_start_waits_for_a_late_switch_before_it_overloads_the_way_round():
     world = with_a_thin_detour()
     stop(world)

@@ -433,11 +433,14 @@ def _withdraw_leave(before: State, situation: Situation) -> None:
     If flows are being dropped, the latter are recalled: they return to service, and must be granted anew.
     """
     state = situation.state
-    stranded = [reason for each in state.generations.values() for reason in each.routing.stranded]
+    stranded = [reason.message for each in state.generations.values() for reason in each.routing.stranded]
+    for deployment in state.deployments.values():
+        if deployment.is_starting:  # Nothing shows yet which of its flows would have no path.
+            stranded.append(f"{deployment.name} has yet to start again, and may need it.")
     withdrawn = (_on_leave(before) - _on_leave(state)) & state.requested()
     for switch in sorted(withdrawn) if stranded else ():
         if situation.admin_state(switch) is not AdminState.IN_SERVICE:
-            message = f"Drops are no longer allowed, so {switch} must return. {stranded[0].message}"
+            message = f"Drops are no longer allowed, so {switch} must return. {stranded[0]}"
             reason = Reason("no_path", message, subjects=(switch,), remedy="Power it on, or allow drops.")
             situation.update_node(switch, recalled=(reason,))
     # One that went on draining could be reprogrammed, on a leave to drop packets that has just ended.
