@@ -21,8 +21,12 @@ class Term:
 
     def __init__(self) -> None:
         self.now_s, self.silent_since_s, self.uncounted = 100, math.inf, False
+        self.stored_until_s = math.inf
         self.freshness = Freshness(
-            100, lambda: min(self.now_s, self.silent_since_s), lambda: damage(self.uncounted)
+            100,
+            lambda: min(self.now_s, self.silent_since_s),
+            lambda: damage(self.uncounted),
+            stored_age_s=lambda: self.now_s - self.stored_until_s,
         )
 
     def step(self, *, takes_s=1, uncounted=False, repair_ages_s=()) -> list[bool]:
@@ -142,3 +146,11 @@ def test_only_after_an_absence_does_it_wait_for_a_repair_whose_losses_are_known(
     assert is_behind_while_repairing(new)
     assert new.step() == [False]
     assert not is_behind_while_repairing(new)
+
+
+def test_counts_are_withheld_while_the_stored_ones_are_old():
+    term = settled()
+    term.stored_until_s = term.now_s
+    assert [term.step()[0] for _ in range(5)] == [False] * 3 + [True] * 2
+    term.stored_until_s = math.inf
+    assert term.step() == [False]

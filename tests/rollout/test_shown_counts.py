@@ -88,3 +88,29 @@ def test_counts_are_not_stale_for_a_rack_that_is_dead():
     cluster.wiring.kill(RACKS[0])
     cluster.wait(20)
     assert stale_counts_s(cluster.situation, "a") is None
+
+
+def age_s(cluster: Scenario) -> float:
+    return cluster.now_s - cluster.leader.reconciler.counts_stored_until_s
+
+
+def test_stored_counts_are_dated_by_the_reports_that_they_hold():
+    cluster, _ = cluster_with_a_planner_that_waits()
+    for flow in (cluster.wait, lambda seconds: idle(cluster, seconds)):
+        flow(6)
+        assert age_s(cluster) < 1.5
+    with cluster.stalled():
+        cluster.wait(10)
+    assert age_s(cluster) > 10
+    cluster.wait(2)
+    assert age_s(cluster) < 1.5
+
+
+def test_a_leader_that_wakes_does_not_take_the_reports_from_before_its_pause_for_new():
+    cluster = Scenario()
+    cluster.deploy("a", "xy")
+    cluster.now_s += 10
+    cluster.leader.work()
+    assert age_s(cluster) >= 10
+    idle(cluster, 1)
+    assert age_s(cluster) < 1

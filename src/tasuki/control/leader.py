@@ -136,7 +136,9 @@ class Leader:
             network, state, self._now_s(), epoch=term.epoch, splitters=workers.splitters
         )
         self._observe()
-        self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
+        self._freshness = Freshness(
+            time.monotonic(), self.fleet.heard_until_s, self._damage, stored_age_s=self._stored_age_s
+        )
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
@@ -191,7 +193,13 @@ class Leader:
             await asyncio.sleep(POLL_S)
 
     def deaf_s(self) -> float:
-        return self._freshness.deaf_s(time.monotonic())
+        """Say for how long the nodes' counts have not been getting into the store."""
+        unstored_s = self._now_s() - self._reconciler.counts_stored_until_s
+        return max(self._freshness.deaf_s(time.monotonic()), unstored_s)
+
+    def _stored_age_s(self) -> float:
+        """A frozen leader stores nothing, so there is nothing to wait for."""
+        return 0.0 if self.frozen else self._now_s() - self._reconciler.counts_stored_until_s
 
     # Asking
 

@@ -3,7 +3,7 @@
 They are saved every second even while the planner is busy, so a slow planner does not age them. Two things
 do. The leader may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a node may
 have failed, and what it took with it is not yet known. The dead links mostly tell, and otherwise the end of
-the repair.
+the repair. And since only stored counts are shown, they also age while the store or the leader stands still.
 
 Such a loss is dated in one of two ways. A repair that is under way has an age. A failure that waits for a
 stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last
@@ -52,7 +52,11 @@ class Freshness:
         heard_until_s: Callable[[], float],
         damage: Callable[[], Damage],
         policy: Policy = DEFAULT_POLICY,
+        *,
+        stored_age_s: Callable[[], float] = float,
     ) -> None:
+        """`stored_age_s` says how old the reports are whose counts have been stored, and so are shown."""
+        self._stored_age_s = stored_age_s
         self._policy = policy
         self._heard_until_s = heard_until_s
         self._damage = damage
@@ -83,6 +87,9 @@ class Freshness:
     def is_behind(self, now_s: float, *, allow_stale: bool = False) -> bool:
         self._look(now_s, self._damage)
         if not allow_stale and self.deaf_s(now_s) >= self._policy.stall_s:
+            return True
+        stored_until_s = now_s - self._stored_age_s()
+        if self._is_waiting(stored_until_s + self._policy.stored_within_s, now_s):
             return True
         is_overdue = any(self._is_waiting(due_s, now_s) for due_s in self._repairs_due_s.values())
         return self._is_waiting(self._behind_from_s, now_s) or (

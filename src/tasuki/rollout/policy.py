@@ -171,6 +171,8 @@ class Policy:
 
     counts_within_s: float = 5.0
     """A status says so if some of its counts are older than this."""
+    stored_within_s: float = 4.0
+    """A report takes 0.5 s to come, and a sum of counts is shown for 0.25 s."""
     noticing_silence_s: float = 1.5
     """A controller takes about this long to report a node as out of reach."""
     stall_s: float = 3.0

@@ -204,6 +204,8 @@ class _Write:
     state: State
     outcomes: dict[int, object] = field(default_factory=dict)
     planned: Planned | None = None
+    counted_s: float | None = None
+    """When the reports were known whose counts it takes in, if it does."""
 
 
 class Reconciler:
@@ -249,6 +251,8 @@ class Reconciler:
 
         self._write: _Write | None = None
         self._counts_saved_s = self._counted_s = -float("inf")
+        # The counts in `stored` and in `state` are those of the reports that were known at these times.
+        self.counts_stored_until_s = self._counts_in_force_s = self._reports_trusted_s = now_s
         self._has_told_all = False
         self._has_new_events = False
         self._has_put_off = False
@@ -288,6 +292,8 @@ class Reconciler:
 
     def handle(self, event: Input, now_s: float) -> list[Output]:
         """Take in one event, and return what is to be done, in order."""
+        if now_s > self._now_s + self.policy.stall_s:  # It was not running, and reports are still unread.
+            self._reports_trusted_s = now_s + self.policy.tick_s
         self._now_s = now_s
         self._has_new_events = not isinstance(event, Tick)
         match event:
@@ -482,14 +488,16 @@ class Reconciler:
         if not self._timing.note_step(situation):
             situation = replace(situation, focus=planner.changing(situation))
         hit = self._hit_before_step = Damage(situation).hit
+        counted_s = self._date_of_reports_s()
         with self._memory.undone_on_failure():
             state = yield from planner.step(situation)
             yield from until(lambda: self._write is None)
         self._timing.note_finished_step()
         if self.state is not situation.state:
             state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
+            counted_s = self._date_of_reports_s()
         if not self.frozen:
-            self._begin_write(_Write(state, planned=Planned(situation.now_s, hit)))
+            self._begin_write(_Write(state, planned=Planned(situation.now_s, hit), counted_s=counted_s))
 
     def _save_counts_during_a_step(self) -> None:
         """Keep the counts that clients are shown from ageing while the planner waits for a worker.
@@ -502,8 +510,13 @@ class Reconciler:
             return
         state = accounts.with_latest_counts(self.state, self._observed)
         if accounts.have_tallies_moved(self._durable, state):
-            self._write = _Write(state)
+            self._write = _Write(state, counted_s=self._date_of_reports_s())
             self._outputs.append(Save(self._durable, state))
+        else:
+            self.counts_stored_until_s = self._counts_in_force_s = self._date_of_reports_s()
+
+    def _date_of_reports_s(self) -> float:
+        return self._now_s if self._now_s >= self._reports_trusted_s else self._counts_in_force_s
 
     def _are_counts_due(self) -> bool:
         return not 0 <= self._now_s - self._counts_saved_s < self.policy.save_counts_every_s
@@ -541,14 +554,18 @@ class Reconciler:
         else:
             # Serials that only discarded trials took are given back: the store knows nothing of them.
             write.state = replace(write.state, serial=self._durable.serial)
-            self._finish_write(is_saved=False)
+            self._finish_write(is_saved=False, has_unsaved_counts=has_counts)
 
-    def _finish_write(self, *, is_saved: bool) -> None:
+    def _finish_write(self, *, is_saved: bool, has_unsaved_counts: bool = False) -> None:
         """Put the state in force, tell the nodes, and let the procedures that waited for it go on."""
         write, self._write = self._write, None
         if write is None:
             raise RuntimeError("No save is under way.")
         before, self.state = self.state, write.state
+        if write.counted_s is not None:
+            self._counts_in_force_s = max(self._counts_in_force_s, write.counted_s)
+        if not has_unsaved_counts:
+            self.counts_stored_until_s = self._counts_in_force_s
         if is_saved:
             self._durable, self._counts_saved_s = write.state, self._now_s
         if self._observed.is_complete and not self.frozen:
