@@ -10,3 +10,5 @@ the cluster was stopped, and the leave withdrawn. After the start the rack staye
 **Test.** `test_a_leave_to_drop_that_is_withdrawn_during_a_stop…` in `tests/rollout/test_stops.py`.
 
 **Cost.** Such switches return to service, and are drained again, even if no flow needed them.
+
+**Found by.** A review of the fixes for failures.

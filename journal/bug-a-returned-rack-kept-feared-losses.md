@@ -12,3 +12,5 @@ still added after the rack had given its final counts.
 
 **Cost.** None. A *switch* that returns after its generation is forgotten may still count, as `no_path`, packets that are in `switch_failure`,
 which is an upper bound.
+
+**Found by.** A review of the fixes for failures.

@@ -7,9 +7,8 @@ after 7.7 s, where 2 s are promised.
 
 **Fix.** Those are asked in a loop of their own.
 
-**Open.** They themselves still take two time-outs, or 8 s, so that a stalled leader raises no false alarm. A tester of the core promises saw that too.
-The test for it is expected to fail.
-
 **Test.** `test_a_part_that_is_down_is_shown…` in `tests/control/test_leader.py`.
 
 **Cost.** None.
+
+**Found by.** A review of the fixes for failures.

@@ -11,3 +11,5 @@
 **Test.** The last two of `tests/forwarding/test_order.py`. The second is expected to fail.
 
 **Cost.** When old routes are slow to close, as in a repair round a paused switch, the port's packets are up to 2 s late, and come in a burst.
+
+**Found by.** A tester of the core promises.

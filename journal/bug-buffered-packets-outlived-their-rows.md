@@ -10,3 +10,5 @@ writes went on, half-processed packets waited on a switch. Once they had a route
 **Test.** `test_old_rows_are_kept…` in `tests/simulator/test_writes.py`.
 
 **Cost.** The log grows meanwhile.
+
+**Found by.** A review of the fixes for failures.

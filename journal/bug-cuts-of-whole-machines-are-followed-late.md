@@ -15,3 +15,5 @@ as a probe does. While packets wait for silent switches, the neighbours probe th
 
 **Cost.** More probes during such faults. Packets that wait for a switch which runs, but which no controller reaches, are kept for 10 to 20 s
 and not for 3, and are counted that much later.
+
+**Found by.** The promise check, and a review of the fixes for failures.

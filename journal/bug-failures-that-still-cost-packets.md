@@ -10,3 +10,5 @@ A review of the fixes for failures gave each a test that is expected to fail. Al
 | A rack and one of its switches without power hold `live_version` back. | No message tells that from a cut, behind which they would still run the old version. |
 | A paused deployment is not rebuilt in the room of the version that waits. | That version was acknowledged, and must be able to finish. Not tried. |
 | A lost stashed clone counts as `program` (`tests/split/test_replication.py`). | It needs a second kind of drop in the splitter, the interpreter and the engine. Not tried. |
+
+**Found by.** A review of the fixes for failures.

@@ -13,3 +13,5 @@ as one machine has no power, and no leader can know that rack's counts. `/metric
 **Test.** `tests/control/test_leader.py`, `tests/rollout/test_freshness.py` and `tests/rollout/test_shown_counts.py`.
 
 **Cost.** A plain request for a status or for drops gets 503 while all controllers are away. One more field, and one more metric.
+
+**Found by.** A review of the fixes for failures.

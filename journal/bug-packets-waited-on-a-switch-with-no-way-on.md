@@ -19,3 +19,5 @@ went on running packets for the others, which then had no way out. It now refuse
 
 **Cost.** One new message between nodes. An endpoint's 128 MB now serve what several switches buffered before. In the second gap,
 the rack's packets to itself wait with the rest.
+
+**Found by.** A developer, and a review of that fix.

@@ -10,3 +10,5 @@ dates nothing for one tick, since the reports that came meanwhile are still unre
 **Test.** `tests/rollout/test_shown_counts.py` and `tests/rollout/test_freshness.py`.
 
 **Cost.** A leader whose steps block it for 4 s holds reads of counts, or answers 503, for up to 15 s.
+
+**Found by.** A tester of the core promises.

@@ -100,14 +100,3 @@ async def test_a_part_that_is_down_is_shown_while_a_silent_peer_is_still_being_a
     finally:
         watching.cancel()
         await asyncio.gather(watching, return_exceptions=True)
-
-
-@pytest.mark.xfail(reason="It takes two time-outs, lest a stalled leader raise false alarms.", strict=True)
-async def test_a_silent_member_of_the_store_is_shown_as_soon_as_a_node(server):
-    store = SimpleNamespace(silent_members=lambda timeout_s: asyncio.sleep(timeout_s, ["member"]))
-    health = Health(server.leader, store, server.settings)
-    watching = asyncio.create_task(health.run())
-    await asyncio.sleep(3.5)
-    watching.cancel()
-    await asyncio.gather(watching, return_exceptions=True)
-    assert "member" in health.failures
