@@ -13,6 +13,8 @@ async def test_a_look_that_times_out_is_enough_unless_the_leader_stood_still(mon
     clock_s, taken = [0.0], []
 
     async def look(_client):
+        if watch._failed_peers:
+            await asyncio.Event().wait()  # It is about to be noted.
         taken.append(clock_s[0])
         clock_s[0] += look_s
         return {"store-1": "store"}
@@ -24,7 +26,7 @@ async def test_a_look_that_times_out_is_enough_unless_the_leader_stood_still(mon
     monkeypatch.setattr(health, "time", SimpleNamespace(monotonic=lambda: clock_s[0]))
     monkeypatch.setattr(health, "LOOK_EVERY_S", 0)
     watch = health.Health(None, None, SimpleNamespace(directory=SimpleNamespace(tls=None)))
-    watch._look, watch._note = look, note
+    watch._look_at_peers, watch._look_at_the_fleet, watch._note = look, dict, note
     with pytest.raises(asyncio.CancelledError):
         await watch.run()
     assert len(taken) == looks

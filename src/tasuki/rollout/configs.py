@@ -57,9 +57,8 @@ def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> di
     """Return the deployment of each VNI that these have at an endpoint now."""
     served = {}
     for deployment in dict.fromkeys(deployments):
-        current = state.current(deployment)
-        # After a stop it has no routes yet, and its hosts may be sending all the same.
-        release = state.release(current.release if current else state.deployments[deployment].serving)
+        # This is the release of its routes. After a stop it has none yet, and its hosts may be sending.
+        release = state.release(state.deployments[deployment].serving)
         for port in release.chain.service.host_ports if release else ():
             if port.endpoint == endpoint:
                 served[port.vni] = deployment
