@@ -10,6 +10,8 @@ else a deployment sends takes only idle capacity, so its neighbours lose nothing
 
 **Still open.** Growth that depends on entries or on the packet has no room, and can cost the deployment its own packets. Reserving
 the greatest growth was not chosen: generated programs have a tunnel that only some entries use, and it could refuse demands that fit.
+No rule at admission is right for both: the same program, entries and demand fit a link or overload it, by which packets the hosts then send,
+and a demand does not say that. Going by the entries helps only until the next write.
 
 **Test.** `tests/place/test_growth.py`, whose last test is expected to fail.
 
