@@ -17,6 +17,7 @@ A compiler has its loader's priority, and their number goes by the cores that th
 
 **Result.** Runs on full cores vary too much to compare one after the other, so each ran beside 0.3.0 on the same four cores, at 360,000 packets a second with four edits.
 Before, it lost 1.09 million where 0.3.0 lost 0.50. Afterwards it lost 0 and 1.11 million, where 0.3.0 lost 0 and 1.29. How much each cause added was not measured.
+The first case, rerun in turn with 0.3.0 on a busy machine, lost 0 and 0.67 million, and 0.3.0 lost 1.49 million between those two runs.
 
 **Test.** `tests/forwarding/test_deferring.py`, for the first two.
 
