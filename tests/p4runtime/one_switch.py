@@ -192,7 +192,7 @@ class Comparison:
 
         def outcome() -> str | None:
             """An older version still closes for a moment, and its bank takes room throughout a pause."""
-            refusal = self._try_write(verb, table, key, value, f"key-{number}")
+            refusal = self._try_write(verb, table, key, value, f"key-{self.switch.vni}-{number}")
             if expected and refusal and not (model.is_paused and "two versions" in refusal):
                 return None
             return refusal or "OK"

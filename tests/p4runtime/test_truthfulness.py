@@ -1,9 +1,11 @@
 """A repeat takes effect once, a failed atomic batch not at all, and a row means what it says."""
 
+import os
 import time
 
 from finsy.proto import p4r
 
+from tasuki.digests import digest
 from tests.p4runtime import test_externs
 from tests.p4runtime.test_keeping import PLAIN, met, rates, submit, write
 from tests.support import externs
@@ -15,7 +17,11 @@ HOST = exact("hosts", 1, action("forward", 2))
 
 
 def with_key(controller, key: str):
-    """Return a second connection of the same controller, all of whose calls have an idempotency key."""
+    """Return a second connection of the same controller, all of whose calls have an idempotency key.
+
+    Each test has keys of its own, since they outlast a deployment and the next has the same name.
+    """
+    key += digest(os.environ["PYTEST_CURRENT_TEST"].encode())
     keyed = type(controller).__new__(type(controller))
     vars(keyed).update(vars(controller))
     keyed.options = {**controller.options}

@@ -1,11 +1,12 @@
 """Writing and reading a deployment's entries."""
 
 import itertools
+import re
 from collections.abc import AsyncIterator, Iterator
 from typing import Annotated
 
 import msgspec
-from fastapi import APIRouter, Header, Query, Request, Response
+from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from tasuki import api
@@ -42,16 +43,16 @@ _REASONS = {
 
 @router.post("/{name}/entries", openapi_extra=WRITE_BODY)
 async def write_entries(
-    name: str,
-    request: Request,
-    context: Context,
-    idempotency_key: IdempotencyKey = None,
-    idempotency_age: Annotated[
-        int, Header(ge=0, le=1 << 31, description="For a repeat: the seconds since it was first sent.")
-    ] = 0,
+    name: str, request: Request, context: Context, idempotency_key: IdempotencyKey = None
 ) -> api.Written:
-    """Delete, insert and modify rows, in that order, all or nothing. A success is durable and live."""
-    return await write(context, name, await request.body(), idempotency_key, idempotency_age)
+    """Delete, insert and modify rows, in that order, all or nothing. A success is durable and live.
+
+    A repeat may say in the header `Idempotency-Age` how many seconds ago it was first sent.
+    """
+    age = request.headers.get("Idempotency-Age", "0")
+    if not re.fullmatch("[0-9]{1,9}", age):
+        raise InputError("Idempotency-Age is a whole number of seconds.")
+    return await write(context, name, await request.body(), idempotency_key, int(age))
 
 
 async def write(
