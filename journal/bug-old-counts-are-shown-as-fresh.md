@@ -9,6 +9,7 @@ the fixes for failures the second.
 **Fix.** With no controller, a request for counts is refused for as long as that lasts, unless it has `allow_stale=true`. A status
 has `stale_counts_s` whenever its counts are over 5 s behind. To refuse it for a silent rack too would hide `live_version` for as long
 as one machine has no power, and no leader can know that rack's counts. `/metrics` goes on answering, since the alerts need it.
+At first the short cut for the operator's polls ignored `allow_stale`, which the test of the API's description showed.
 
 **Test.** `tests/control/test_leader.py`, `tests/rollout/test_freshness.py` and `tests/rollout/test_shown_counts.py`.
 

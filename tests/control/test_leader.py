@@ -64,6 +64,7 @@ async def test_with_no_controller_counts_are_given_only_to_a_caller_who_allows_s
     assert (await http.get("/v1/deployments")).status_code == 503
     assert (await http.get("/v1/drops")).status_code == 503
     assert (await http.get("/v1/deployments?allow_stale=true")).status_code == 200
+    assert (await http.get("/v1/deployments/none?allow_stale=true")).status_code == 404
 
 
 async def test_a_deposed_leader_answers_nothing(server, http):

@@ -19,6 +19,7 @@ _FOLDER = deployments.router.prefix + "/"
 
 log = structlog.get_logger()
 
+_ALLOW_STALE = b"allow_stale=true"
 _Handler = Callable[[Request, str], Awaitable[api.Document]]
 
 
@@ -42,7 +43,8 @@ class ShortCuts:
         request = Request(scope, receive)
         if scope["path"].startswith(_FOLDER):
             name, slash, rest = scope["path"].removeprefix(_FOLDER).partition("/")
-            if scope["method"] == "GET" and not slash and access.is_operator(request):
+            is_poll = scope["method"] == "GET" and not slash and scope["query_string"] in (b"", _ALLOW_STALE)
+            if is_poll and access.is_operator(request):
                 scope["route"], answer = _POLL, await _answer(_poll, request, name)
             elif (scope["method"], rest) == ("POST", "entries") and _is_plain(request):
                 scope["route"], answer = _WRITE, await _answer(_write, request, name)
@@ -65,7 +67,8 @@ async def _answer(handler: _Handler, request: Request, name: str) -> Response:
 
 
 async def _poll(request: Request, name: str) -> api.Document:
-    return await deployments.get_deployment(name, await access.admit(request))
+    allow_stale = request.scope["query_string"] == _ALLOW_STALE
+    return await deployments.get_deployment(name, await access.admit(request), allow_stale=allow_stale)
 
 
 async def _write(request: Request, name: str) -> api.Document:
