@@ -140,3 +140,22 @@ def test_packets_that_wait_for_silent_switches_hold_back_no_edit():
     began_s = cluster.now_s
     edit(cluster, "zY")
     assert cluster.now_s < began_s + 10
+
+
+def test_flows_return_with_their_rack_although_the_registers_last_owner_has_died_meanwhile():
+    cluster = Scenario(small_clos(pods=3, spines=3))
+    build, rack = cluster.build("a", "X", racks=(0, 0), copies=1), min(cluster.fabric.endpoints)
+    leaves = cluster.fabric.endpoints[rack].switches
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(leaves)))
+    cluster.settle()
+    for name in leaves:
+        cluster.wiring.processes[name].paused = True
+    cluster.until(lambda: cluster.leader.state.current("a").silent_waits)
+    cluster.wait(2)
+    [[owner]] = cluster.leader.state.current("a").hosts
+    cluster.wiring.kill(owner)
+    cluster.wait(12)
+    for name in leaves:
+        cluster.wiring.processes[name].paused = False
+    cluster.wait(5)
+    assert not cluster.leader.state.current("a").routing.stranded

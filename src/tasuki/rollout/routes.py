@@ -309,7 +309,7 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         only_invited = set(pairs_without_an_endpoint(chain, proposal.invited))
         reasons = tuple(reason for reason in reasons if reason not in only_invited)
     for register, holders in old.holders.items():
-        if not any(map(situation.up, holders)):
+        if not (any(map(situation.up, holders)) or situation.observed.dead.issuperset(holders)):
             message = f"The switches that hold the register {register} are out of reach."
             reasons += (Reason("no_path", message, subjects=holders),)
     overloads: tuple[Reason, ...] = ()
