@@ -17,3 +17,5 @@ as a probe does. While packets wait for silent switches, the neighbours probe th
 and not for 3, and are counted that much later.
 
 **Found by.** The promise check, and a review of the fixes for failures.
+
+**Still open.** In namespaces, on a busy machine, new routes then took 4.7 s, and the first `no_path` was counted 6.5 s after its packet was sent.
