@@ -118,6 +118,62 @@ async def test_a_member_whose_disk_is_damaged_holds_nobody_up_and_starts_afresh(
             assert await read_from(cluster, member, "late") == b"saved"
 
 
+def flip_a_bit(disk, text):
+    database = database_file(disk)
+    content = database.read_bytes()
+    assert text in content
+    database.write_bytes(content.replace(text, text[:-1] + bytes([text[-1] ^ 1])))
+
+
+async def lead_and_commit(cluster, changes):
+    """Returns the ledger as the term found it."""
+    async with open_store(cluster.store_url()) as store:
+        term = await campaign(store, "a", "", timing=Timing(give_up_s=60))
+        found = await term.load()
+        await term.commit(changes)
+        await term.resign()
+    return found
+
+
+async def stop_with_all_in_the_database(cluster):
+    """What is only in a member's log would be written to its database anew. A hash makes it commit."""
+    for member in MEMBERS:
+        await read_from(cluster, member, "head")
+        with connect(cluster, member) as connection:
+            await connection.call("Maintenance/Hash", messages.HashRequest(), timeout_s=30)
+    for member in MEMBERS:
+        cluster.stop(member)
+
+
+@pytest.mark.parametrize(
+    "text", [b'"epoch":1', b'{"epoch', b"the value", b"tasuki/ledger"], ids=["head", "form", "record", "key"]
+)
+async def test_a_flipped_bit_on_one_disk_changes_no_read_and_loses_no_write(file, text):
+    with running_members(file) as cluster:
+        await lead_and_commit(cluster, {"early": b"the value"})
+        await stop_with_all_in_the_database(cluster)
+    flip_a_bit(cluster.state.disk(A), text)
+    with running_members(file) as cluster:  # Nothing restarts A, should it be found out.
+        assert await lead_and_commit(cluster, {"late": b""}) == {"early": b"the value"}
+        cluster.stop(A)
+        assert await lead_and_commit(cluster, {}) == {"early": b"the value", "late": b""}
+
+
+@pytest.mark.parametrize("damaged", [A, C])
+async def test_a_member_with_a_flipped_bit_is_found_out_and_starts_afresh(file, damaged):
+    with running_members(file) as cluster:
+        for number in range(20):
+            await acknowledge(cluster, f"key {number}")
+        await acknowledge(cluster, "the last key")
+        await stop_with_all_in_the_database(cluster)
+    flip_a_bit(cluster.state.disk(damaged), b"the last key")
+    with running_machine(file, "here", cluster.state.path) as cluster:
+        await read_from(cluster, B, "the last key")
+        eventually((cluster.state.disk(damaged) / "damaged").exists)
+        assert await read_from(cluster, damaged, "the last key") == b"saved"
+    assert [member for member in MEMBERS if (cluster.state.disk(member) / "damaged").exists()] == [damaged]
+
+
 def crash_three_times(cluster, member):
     for _ in range(3):
         cluster.start(member)

@@ -6,7 +6,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,7 @@ import msgspec
 import structlog
 
 from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.audit import until_outvoted
 from tasuki.cluster.etcd.damage import committed_before_damage, database_file
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
@@ -72,6 +73,7 @@ class Member:
         self._started_s = 0.0
         self._early_crashes = 0
         self._has_started_afresh = False
+        self._is_outvoted = False
         self._examination: tuple[_Identity, asyncio.Task[LogPosition | None]] | None = None
         self.command = (etcd, "--config-file", str(self._settings_file))
 
@@ -89,6 +91,17 @@ class Member:
         self.note_running()
         release()
 
+    async def audit(self, kill: Callable[[], None]) -> None:
+        """Call `kill` if this member's keys turn out to be damaged. It will then start afresh."""
+        with ExitStack() as stack:
+            own, *others = (
+                stack.enter_context(closing(self._connect(name))) for name in [self._name, *self._others]
+            )
+            await until_outvoted(own, others)
+        log.error("a store member holds other data than the two that agree", name=self._name)
+        self._is_outvoted = True
+        kill()
+
     @property
     def is_running(self) -> bool:
         """Whether it has been admitted, and has not ended since."""
@@ -97,6 +110,7 @@ class Member:
     def note_running(self) -> None:
         self._seal_at_start = _identify([self._seal])
         self._running, self._started_s = True, time.monotonic()
+        self._is_outvoted = False
 
     def note_exit(self, *, crashed: bool) -> None:
         """A disk is trusted if its etcd was killed, and it is still the disk that etcd was started on."""
@@ -105,7 +119,7 @@ class Member:
             is_early = crashed and time.monotonic() < self._started_s + _STEADY_AFTER_S
             self._early_crashes = self._early_crashes + 1 if is_early else 0
             self._has_started_afresh &= is_early
-            if not crashed and self._seal_at_start == _identify([self._seal]):
+            if not crashed and not self._is_outvoted and self._seal_at_start == _identify([self._seal]):
                 self.vouch_for_disk()
 
     def vouch_for_disk(self) -> None:
@@ -158,7 +172,7 @@ class Member:
         while True:
             with suppress(UnavailableError):
                 await self._see_others_catch_up()
-                if self._is_failing() and not self._has_started_afresh:
+                if self._is_outvoted or (self._is_failing() and not self._has_started_afresh):
                     self._set_disk_aside()
                 return False
             with suppress(OSError, msgspec.DecodeError):
@@ -181,16 +195,16 @@ class Member:
         except OSError as error:
             log.error("a store member's files cannot be set aside", name=self._name, error=str(error))
         else:
-            self._has_started_afresh = (
-                True  # Once is enough: a second time would replace the files that are kept.
-            )
-            log.warning("a store member keeps crashing, and starts afresh", name=self._name, old_files=aside)
+            # Once is enough for crashes: a second time would replace the files that are kept.
+            self._has_started_afresh = True
+            log.warning("a store member starts afresh", name=self._name, old_files=aside)
+
+    def _connect(self, name: str) -> EtcdConnection:
+        return EtcdConnection(str(self.blueprint.address(name, "client")), self._tls)
 
     async def _see_others_catch_up(self) -> None:
         """Rule 1. The two then swap the lead, since a leader never resends what it was once told is saved."""
-        first, second = (
-            EtcdConnection(str(self.blueprint.address(name, "client")), self._tls) for name in self._others
-        )
+        first, second = map(self._connect, self._others)
         with closing(first), closing(second):
             for connection in (first, second):
                 await connection.call(

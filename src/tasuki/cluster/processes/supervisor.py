@@ -257,6 +257,8 @@ class Supervisor:
             self._nodes[self._share[name].number] = child
         if member := self._members.get(name):
             child.exit_code.add_done_callback(lambda code: member.note_exit(crashed=code.result() > 0))
+            audit = self._tasks.create_task(member.audit(lambda: child.signal(signal.SIGKILL)))
+            child.exit_code.add_done_callback(lambda _: audit.cancel())
         self._tasks.create_task(self._watch(name, child, restart_delay_s))
         self._write_info()
 

@@ -3,6 +3,10 @@
 A call that etcd took just before its leader failed hangs for many seconds. So deadlines are short, and
 a call moves on to the next member. That is safe because every call here can be repeated.
 
+etcd does not notice a changed bit in a member's database, and each member decides a transaction on its own
+copy. So a read counts only if two members give it. A swap's result is read back in that way too, unless it
+succeeded from the value that our own last swap left, which all sound members had.
+
 Once a member's file has reached its quota, etcd raises an alarm, and takes no write until that is lifted.
 Whoever meets it compacts the history, has each member shrink its file, and lifts it.
 """
@@ -10,7 +14,7 @@ Whoever meets it compacts the history, has each member shrink its file, and lift
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import structlog
 
@@ -23,6 +27,7 @@ _SHORTEST_DEADLINE_S = 0.4
 _LONGEST_DEADLINE_S = 3.0
 _SLOWEST_BYTES_PER_S = 1 << 20
 _PAGE_KEYS = 128
+_FEWEST_TO_OUTVOTE_ONE = 3
 _PAGE_ALLOWANCE_S = 1.0
 _DEFAULT_QUOTA_BYTES = 2 << 30
 _NO_SPACE = "database space exceeded"
@@ -32,11 +37,23 @@ _SHRINK_AGAIN_AFTER_S = 5.0
 log = structlog.get_logger()
 
 
+class _Found(NamedTuple):
+    """What a read gave at `revision`, and whether its limit left `more`."""
+
+    pairs: dict[bytes, bytes]
+    more: bool
+    revision: int
+
+    def by_name(self) -> dict[str, bytes]:
+        return {key.removeprefix(_PREFIX).decode(): value for key, value in self.pairs.items()}
+
+
 class EtcdStore:
     def __init__(self, addresses: Sequence[str], tls: TlsFiles | None) -> None:
         self._members = [EtcdConnection(address, tls) for address in addresses]
         self._addresses = addresses
-        self._preferred = 0
+        self._by_preference = self._members
+        self._last_swapped: tuple[str, bytes] | None = None
         self._deadline_s = _SHORTEST_DEADLINE_S
         self._revision_to_compact = 0
         self._scans_under_way = 0
@@ -44,7 +61,7 @@ class EtcdStore:
         self._recovery: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
-        return _only_value(await self._call("KV/Range", messages.RangeRequest(key=_encode(key))))
+        return (await self._read([messages.RangeRequest(key=_encode(key))])).by_name().get(key)
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
         self._scans_under_way += 1
@@ -57,27 +74,22 @@ class EtcdStore:
         request = messages.RangeRequest(key=_encode(keys.start), range_end=_encode(keys.end))
         request.keys_only, request.limit = keys_only, 0 if keys_only else _PAGE_KEYS
         found: dict[str, bytes] = {}
+        revision = 0
         while True:
-            page = await self._call("KV/Range", request, allowance_s=_PAGE_ALLOWANCE_S)
-            found.update(_pairs_in(page))
+            page = await self._read([request], revision=revision, allowance_s=_PAGE_ALLOWANCE_S)
+            found.update(page.by_name())
             if not page.more:
                 return found
-            request.key = page.kvs[-1].key + b"\0"
-            request.revision = request.revision or page.header.revision
+            request.key, revision = max(page.pairs) + b"\0", page.revision
 
     async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
-        request = messages.TxnRequest()
-        for keys in ranges:
-            scan = request.success.add().request_range
-            scan.key, scan.range_end = _encode(keys.start), _encode(keys.end)
-        found: dict[str, bytes] = {}
-        for answer in (await self._call("KV/Txn", request, allowance_s=_PAGE_ALLOWANCE_S)).responses:
-            found.update(_pairs_in(answer.response_range))
-        return found
+        scans = [
+            messages.RangeRequest(key=_encode(keys.start), range_end=_encode(keys.end)) for keys in ranges
+        ]
+        return (await self._read(scans, allowance_s=_PAGE_ALLOWANCE_S)).by_name()
 
     async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
         request = messages.TxnRequest(compare=[_holds(key, old)])
-        request.failure.add().request_range.key = _encode(key)
         for keys in write.deletes:
             delete = request.success.add().request_delete_range
             delete.key, delete.range_end = _encode(keys.start), _encode(keys.end)
@@ -85,7 +97,10 @@ class EtcdStore:
             put = request.success.add().request_put
             put.key, put.value = _encode(name), value
         reply = await self._call("KV/Txn", request, allowance_s=request.ByteSize() / _SLOWEST_BYTES_PER_S)
-        return new if reply.succeeded else _only_value(reply.responses[0].response_range)
+        found = new if reply.succeeded and (key, old) == self._last_swapped else await self.get(key)
+        if found == new:
+            self._last_swapped = key, new
+        return found
 
     async def silent_members(self, timeout_s: float) -> list[str]:
         request = messages.RangeRequest(key=_PREFIX)
@@ -96,7 +111,7 @@ class EtcdStore:
     async def usage(self) -> Usage:
         status = await self._call("Maintenance/Status", messages.StatusRequest())
         if self._quota_bytes is None:
-            quota_bytes = await self._members[self._preferred].quota_bytes(timeout_s=_LONGEST_DEADLINE_S)
+            quota_bytes = await self._by_preference[0].quota_bytes(timeout_s=_LONGEST_DEADLINE_S)
             self._quota_bytes = quota_bytes or _DEFAULT_QUOTA_BYTES
         return Usage(status.dbSizeInUse, self._quota_bytes)
 
@@ -136,24 +151,91 @@ class EtcdStore:
 
     async def _call(self, method: str, request: Any, *, allowance_s: float = 0.0) -> Any:
         """Try each member once, starting with the last that answered."""
-        first, deadline_s, failures = self._preferred, self._deadline_s, []
-        for offset in range(len(self._members)):
-            index = (first + offset) % len(self._members)
+        order, deadline_s, failures = self._by_preference, self._deadline_s, []
+        for _ in self._members:
             try:
-                reply = await self._members[index].call(method, request, timeout_s=deadline_s + allowance_s)
+                reply = await order[0].call(method, request, timeout_s=deadline_s + allowance_s)
             except UnavailableError as error:
                 failures.append(str(error))
+                order = _put_last(order, order[0])
             else:
-                self._preferred = index
-                self._deadline_s = max(_SHORTEST_DEADLINE_S, self._deadline_s * 0.9)
+                self._note_answer(order if failures else self._by_preference)
                 return reply
+        raise self._note_failure(deadline_s, failures)
+
+    async def _read(self, ranges: Sequence[Any], *, revision: int = 0, allowance_s: float = 0.0) -> _Found:
+        """Try pairs of members until one agrees, starting with the last that did."""
+        order, deadline_s, failures = self._by_preference, self._deadline_s, []
+        needed = 2 if len(order) >= _FEWEST_TO_OUTVOTE_ONE else 1
+        for _ in self._members:
+            asked, timeout_s = order[:needed], deadline_s + allowance_s
+            answers = await _ask_each(asked, ranges, revision, timeout_s)
+            found = [answer for answer in answers if isinstance(answer, _Found)]
+            if len(found) < needed:
+                silent = 1 if found and answers[0] is found[0] else 0
+                failures.append(str(answers[silent]))
+                order = _put_last(order, asked[silent])
+                continue
+            if not revision and not _agree(*found):
+                # A write may have come between the two. The later revision is no older than the sound one's.
+                answers = await _ask_each(asked, ranges, max(each.revision for each in found), timeout_s)
+                found = [answer for answer in answers if isinstance(answer, _Found)]
+            if len(found) == needed and _agree(*found):
+                self._note_answer(order if failures else self._by_preference)
+                return found[0]
+            failures.append("Two members of etcd did not give the same answer.")
+            order = _put_last(order, order[0])
+        raise self._note_failure(deadline_s, failures)
+
+    def _note_answer(self, order: list[EtcdConnection]) -> None:
+        self._by_preference = order
+        self._deadline_s = max(_SHORTEST_DEADLINE_S, self._deadline_s * 0.9)
+
+    def _note_failure(self, deadline_s: float, failures: list[str]) -> UnavailableError:
         if any(_NO_SPACE in failure for failure in failures) and (
             not self._recovery or self._recovery.done()
         ):
             self._recovery = asyncio.create_task(self._recover_from_alarm())
         # The members may be slow rather than dead, and must then be given the time that they need.
         self._deadline_s = min(_LONGEST_DEADLINE_S, deadline_s * 1.5)
-        raise UnavailableError(" ".join(failures))
+        return UnavailableError(" ".join(failures))
+
+
+def _put_last(order: list[EtcdConnection], member: EtcdConnection) -> list[EtcdConnection]:
+    return [*(other for other in order if other is not member), member]
+
+
+async def _ask_each(
+    members: Sequence[EtcdConnection], ranges: Sequence[Any], revision: int, timeout_s: float
+) -> list[_Found | UnavailableError]:
+    """Read these ranges from each member, at `revision` or else at its latest."""
+    request = messages.TxnRequest()
+    for keys in ranges:
+        scan = request.success.add().request_range
+        scan.CopyFrom(keys)
+        scan.revision = revision
+
+    async def ask(member: EtcdConnection) -> _Found | UnavailableError:
+        try:
+            if len(ranges) == 1:  # A full etcd refuses even a transaction that only reads.
+                reply = await member.call("KV/Range", request.success[0].request_range, timeout_s=timeout_s)
+                parts = [reply]
+            else:
+                reply = await member.call("KV/Txn", request, timeout_s=timeout_s)
+                parts = [answer.response_range for answer in reply.responses]
+        except UnavailableError as error:
+            return error
+        pairs = {pair.key: pair.value for part in parts for pair in part.kvs}
+        return _Found(pairs, any(part.more for part in parts), revision or reply.header.revision)
+
+    return await asyncio.gather(*map(ask, members))
+
+
+def _agree(first: _Found, second: _Found | None = None) -> bool:
+    """The revisions matter only if further pages are to be read at one."""
+    if second is None:
+        return True
+    return first == second if first.more or second.more else first.pairs == second.pairs
 
 
 def _encode(key: str) -> bytes:
@@ -164,11 +246,3 @@ def _holds(key: str, value: bytes | None) -> Any:
     if value is None:
         return messages.Compare(key=_encode(key), target=messages.Compare.VERSION, version=0)
     return messages.Compare(key=_encode(key), target=messages.Compare.VALUE, value=value)
-
-
-def _pairs_in(reply: Any) -> dict[str, bytes]:
-    return {pair.key.removeprefix(_PREFIX).decode(): pair.value for pair in reply.kvs}
-
-
-def _only_value(reply: Any) -> bytes | None:
-    return bytes(reply.kvs[0].value) if reply.kvs else None
