@@ -1,5 +1,7 @@
 """After a planned stop or a restore, each deployment comes back with what it served."""
 
+from dataclasses import replace
+
 import pytest
 
 from tasuki.control import ledger
@@ -15,6 +17,7 @@ from tasuki.rollout import (
 )
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import with_a_thin_detour
+from tests.simulator.tenants import MODEL
 
 
 def stop(world: Scenario) -> None:
@@ -204,9 +207,71 @@ def test_a_stop_counts_the_packets_that_wait_at_a_rack_which_has_just_restarted(
     assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1}
 
 
+def with_room_on_two_spines() -> tuple[Scenario, list[str]]:
+    """Return a world in which `a` runs on two spines, and no other switch holds tables."""
+    fabric = small_clos()
+    spines = sorted(name for name in fabric.switches if "spine" in name)[:2]
+    switches = {
+        name: switch
+        if name in spines
+        else replace(switch, model=replace(switch.model, name="bare", stages=0))
+        for name, switch in fabric.switches.items()
+    }
+    world = Scenario(replace(fabric, switches=switches))
+    world.deploy("a", "x")
+    return world, spines
+
+
+def progress_of(world: Scenario, name: str) -> str:
+    return maintenance_progress(world.situation, world.leader.state.maintenance[name]).state
+
+
+@pytest.mark.parametrize("drained", [0, 1])
+def test_a_restore_leaves_a_granted_drain_granted_and_a_blocked_one_blocked(drained):
+    world, spines = with_room_on_two_spines()
+    world.change(intent.request_maintenance, "first", [spines[drained]], "operator", allow_drops=False)
+    world.until(lambda: progress_of(world, "first") == "ready")
+    world.change(intent.request_maintenance, "second", [spines[1 - drained]], "operator", allow_drops=False)
+    world.until(lambda: progress_of(world, "second") == "blocked")
+    restore(world)
+    world.wait(10)
+    assert (progress_of(world, "first"), progress_of(world, "second")) == ("ready", "blocked")
+    assert version_met(world, "a") == 1
+
+
+@pytest.mark.parametrize("interruption", [restore, stop_and_restart])
+def test_a_drain_does_not_take_the_last_copy_while_that_has_yet_to_be_loaded_again(interruption):
+    world, spines = with_room_on_two_spines()
+    interruption(world)
+    world.change(intent.request_maintenance, "m", spines, "operator", allow_drops=False)
+    world.wait(10)
+    assert (progress_of(world, "m"), version_met(world, "a")) == ("blocked", 1)
+
+
 def test_a_restore_loads_a_racks_only_switch_again():
     world = Scenario(small_clos(planes=1))
     world.deploy("a", "vwxyz", copies=1, blocks=8)
     restore(world)
     world.settle()
     assert version_met(world, "a") == 1
+
+
+@pytest.mark.parametrize("interruption", [stop, stop_and_restart, restore])
+@pytest.mark.parametrize("after_s", [0, 1])
+def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its_own(interruption, after_s):
+    fabric = small_clos(model=replace(MODEL, reprogram_ms=20_000))
+    world = Scenario(fabric)
+    world.deploy("a", "x")
+    world.send_packets = lambda: None
+    world.wait(2)
+    before = packet_counts(world.leader.state)["a"]
+    interruption(world)
+    world.wait(after_s)
+    port = world.promises.stored["a"][1].chain.service.ports[0]
+    world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
+    world.wait(15)
+    start(world)
+    world.settle()
+    world.wait(10)
+    fate = "delivered" if world.promises.packets[-1].delivered else "no_path"
+    assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1}

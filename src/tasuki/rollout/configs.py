@@ -33,6 +33,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
                     known[name] = _share(fabric, state, release, generation, name)
                 shares[name].append(_with_saved_cells(state, generation, name, known[name]))
     configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
+    starting = [each.id for each in state.deployments.values() if state.lacks_routes(each)]
     for name, routes in shares.items():
         node = state.node(name)
         deployments = [share.deployment for share in routes] + invited_by[name]
@@ -48,13 +49,13 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             sweeps=node.sweeps,
             probes=node.probes,
             kept_registers=frozenset(kept.get(name, ())),
-            ports=_served_ports(state, name, deployments) if name in fabric.endpoints else {},
+            ports=_served_ports(state, name, starting + deployments) if name in fabric.endpoints else {},
         )
     return configs
 
 
 def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:
-    """Return the deployment of each VNI that these have at an endpoint now."""
+    """Return the deployment of each VNI that these have at an endpoint now, or had before a stop."""
     served = {}
     for deployment in dict.fromkeys(deployments):
         # This is the release of its routes. After a stop it has none yet, and its hosts may be sending.
@@ -113,7 +114,20 @@ def changed_nodes(before: State, after: State) -> set[str]:
             affected += after.generations_of(now.deployment)  # The older ones must hear of the flip too.
         for generation in filter(None, affected):
             changed.update(generation.routing.entries)
+    if before.deployments.stamp is not after.deployments.stamp:
+        ports = _starting_ports(before) ^ _starting_ports(after)
+        changed.update(endpoint for endpoint, _ in ports if endpoint in after.nodes)
     return changed
+
+
+def _starting_ports(state: State) -> set[tuple[str, int]]:
+    """Return the endpoint and the VNI of each port that may be announced although it has no routes."""
+    ports: set[tuple[str, int]] = set()
+    for deployment in state.deployments.values():
+        is_to_start = deployment.is_starting and deployment.target is not None
+        if is_to_start and (serving := state.release(deployment.serving)):
+            ports.update((port.endpoint, port.vni) for port in serving.chain.service.host_ports)
+    return ports
 
 
 def _sender_rules(state: State) -> tuple[SenderRule, ...]:

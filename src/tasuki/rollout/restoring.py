@@ -13,10 +13,11 @@ from tasuki.rollout import accounts
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RETIREMENT
+from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.routes import keep_room_of_detour
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Event, Generations, Nodes, Release, State
+from tasuki.rollout.state import Event, Generations, Node, Nodes, Release, State
 from tasuki.rollout.stopping import without_routes
 from tasuki.rollout.totals import add_to_totals
 
@@ -41,10 +42,13 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
         state.maintenance[name] = replace(request, switches=switches, links=links)
+    state.maintenance.pop(RETIREMENT, None)
+    for switch in state.requested():
+        if saved.node(switch).admin_state is AdminState.DRAINED:  # Its operator may have unplugged it.
+            state.nodes[switch] = Node(admin_state=AdminState.DRAINED)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
-    state.maintenance.pop(RETIREMENT, None)
     state.topologies, state.machines = {}, {}
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
