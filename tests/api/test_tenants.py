@@ -10,9 +10,10 @@ from pathlib import Path
 import pytest
 
 from tasuki import api, p4
+from tasuki.client import Client
 from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.errors import ConflictError
-from tests.support.cluster import DEPTH, FABRIC, RACKS, body, deployment
+from tests.support.cluster import DEPTH, FABRIC, RACKS, body, deployment, entries
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
@@ -300,3 +301,16 @@ def test_a_version_that_a_pause_keeps_serving_still_counts(rig, right):
     rig.client.change_tenant("acme", api.TenantRequest(**{right: room_for_one[right]}))
     over = acme.put("/v1/deployments/b", content=demanding(vni + 4, 0.3 * link_mbps))
     assert (over.status_code, right in over.text) == (403, True)
+
+
+def test_a_tenant_that_is_added_again_inherits_no_receipt_of_a_write(rig):
+    for _ in range(2):
+        token = rig.add_tenant("acme", vni := rig.vni())
+        rig.deploy("acme.app", vni)
+        with Client([rig.leader], token) as tenant:
+            for _ in range(2):
+                tenant.write("app", modify=entries(8)["table_entries"][-1:], idempotency_key="first")
+            assert tenant.entries("app").revision == 1
+        rig.client.delete("acme.app")
+        eventually(lambda: not rig.client.deployments())
+        rig.client.remove_tenant("acme")

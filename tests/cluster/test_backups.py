@@ -1,17 +1,18 @@
 """Damage is found and healed, and never spreads to a backup."""
 
 import json
+import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import replace
 
 import pytest
 
 from tasuki import api
 from tasuki.client import Client
-from tasuki.cluster import running_cluster
+from tasuki.cluster import running_cluster, running_machine
 from tasuki.cluster.etcd import find_etcd
-from tasuki.control import ledger, recovery
+from tasuki.control import ledger, recovery, schema
 from tasuki.digests import digest
 from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.rollout import State
@@ -19,7 +20,9 @@ from tasuki.rollout.hardware.records import FabricChange, Step, Topology, pack
 from tasuki.store import read_backup
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
+from tests.live.test_fabric_changes import pods
 from tests.support.cluster import FABRIC, RACKS, Rig, body, entries, running_rig
+from tests.support.streams import patient_client, running_machines
 from tests.support.waiting import eventually
 
 
@@ -62,6 +65,57 @@ def test_a_damaged_store_replaces_no_good_backup_and_is_repaired_from_one(rig, t
     assert store(rig, "verify", "--repair-from", good).returncode == 0
     assert [each.name for each in rig.client.deployments()] == ["app", "later"]
     assert rig.client.restore("app", 1).version == 2
+
+
+def test_a_store_that_was_lost_replaces_no_good_backup(tmp_path):
+    file = tmp_path / "file"
+    with running_rig(tmp_path / "state") as rig:
+        assert store(rig, "backup", file).returncode == 0
+        rig.deploy("app", 100)
+        assert store(rig, "backup", file).returncode == 0
+    saved = file.read_bytes()
+    with running_rig(tmp_path / "empty") as rig:
+        refused = store(rig, "backup", file)
+        assert ("was not replaced" in refused.stderr, file.read_bytes()) == (True, saved)
+        assert store(rig, "restore", file, "--yes").returncode == 0
+        rig.clear()
+        assert store(rig, "backup", file).returncode == 0
+
+
+def test_a_blank_store_is_behind_a_backup_however_far_it_has_counted(rig, tmp_path):
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    earlier, blank = read_backup(tmp_path / "file"), State()
+    blank.serial = recovery.state_of(earlier).serial + 1
+    values = schema.migration({}) | ledger.changes(State(), blank)
+    assert recovery.is_behind(replace(earlier, values=values), earlier)
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
+@pytest.mark.timeout(300)
+def test_a_machine_that_is_replaced_after_a_restore_into_a_lost_store_learns_the_present_fabric(tmp_path):
+    with running_machines(pods(2), tmp_path) as (machines, client):
+        client.apply_fabric(dump_fabric(pods(3)))
+        eventually(lambda: client.fabric_change().state == "done")
+        shares = {name: machine.processes().keys() for name, machine in machines.items()}
+        assert tasuki("store", "backup", tmp_path / "backup", "--state", tmp_path / "a").returncode == 0
+    added = pods(3).neighbours.keys() - pods(2).neighbours.keys()
+    replaced = next(name for name in shares if shares[name] & added)
+    for name in shares:
+        shutil.rmtree(tmp_path / name / "disks")
+    shutil.rmtree(tmp_path / replaced)
+
+    with ExitStack() as stack:
+        machines = {
+            name: stack.enter_context(running_machine(tmp_path / "file", name, tmp_path / name))
+            for name in shares
+        }
+        kept = machines[min(shares.keys() - {replaced})]
+        stack.enter_context(patient_client(kept)).cluster()
+        assert (
+            tasuki("store", "restore", tmp_path / "backup", "--yes", "--state", kept.state.path).returncode
+            == 0
+        )
+        eventually(lambda: machines[replaced].processes().keys() == shares[replaced])
 
 
 def test_applying_the_same_deployment_again_heals_the_store(rig):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -10,7 +11,7 @@ import typer
 
 from tasuki.cli.cluster import State
 from tasuki.cli.exits import ExitCode
-from tasuki.errors import DamagedError, NotFoundError
+from tasuki.errors import ConflictError, DamagedError, InputError, NotFoundError
 
 if TYPE_CHECKING:
     from tasuki.cluster.layout.blueprint import Blueprint
@@ -76,6 +77,12 @@ def backup(
     if lost and (file.exists() or not salvage):
         remedy = f"{_REMEDY} With --salvage, the rest is saved to a file that does not exist yet."
         raise _damaged(f"The store is damaged, so {file} was not written.", lost, remedy)
+    with suppress(FileNotFoundError, InputError, DamagedError):  # Then there is no good backup to spare.
+        if recovery.is_behind(copy, store.read_backup(file)):
+            raise ConflictError(
+                f"{file} holds a later state than the store, or another store's, so it was not replaced. "
+                "If the store was lost, restore that backup. Otherwise give another file."
+            )
     asyncio.run(store.write_backup(copy, file))
     _warn(lost)
     typer.echo(f"Saved {_summary(copy)} to {file}.")
@@ -93,15 +100,18 @@ def restore(
       tasuki store restore monday.backup --state fresh
     """
     from tasuki import api, store
+    from tasuki.cluster import StateFolder
     from tasuki.control import recovery
     from tasuki.fabric import load_fabric
 
-    copy, fabric = store.read_backup(file), load_fabric(_blueprint(state).fabric)
+    copy, blueprint = store.read_backup(file), _blueprint(state)
     lost = recovery.losses(copy)
     if any(loss.vital for loss in lost):
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
     _warn(lost)
-    ledger_after = partial(recovery.ledger_after_restore, copy, fabric)
+    nodes = blueprint.directory(StateFolder(state)).nodes if len(blueprint.machines) > 1 else {}
+    fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(nodes)
+    ledger_after = partial(recovery.ledger_after_restore, copy, fabric, homes=homes)
     try:
         if not yes:
             ledger_after(_on_store(state, store.read_ledger))

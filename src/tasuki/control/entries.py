@@ -135,10 +135,21 @@ class Entries:
             packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
             return CheckedUpdate.decode_all(packed)
 
-        repeatable = Repeatable.of(idempotency_key, document)
+        repeatable = self._repeatable(name, document, tenant, idempotency_key)
         if earlier := await self.earlier_answer(name, repeatable, age_s=age_s):
             return earlier
         return await self._write(name, check, Write((), repeatable=repeatable), tenant)
+
+    def _repeatable(
+        self, name: str, document: bytes, tenant: str | None, key: str | None
+    ) -> Repeatable | None:
+        """Receipts outlive a tenant, whose name may go to another. Those of 0.3.0 have the bare key."""
+        bare, rights = Repeatable.of(key, document), self._state.tenants.get(tenant or "")
+        if bare is None or rights is None:
+            return bare
+        if self._writer.deployment(intent.find(self._state, name).id).has_receipt(bare):
+            return bare
+        return Repeatable.of(f"{rights.created_s}/{key}", document)
 
     async def earlier_answer(
         self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0

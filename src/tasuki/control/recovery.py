@@ -8,7 +8,9 @@ from tasuki import api
 from tasuki.control import ledger, schema
 from tasuki.fabric import Fabric
 from tasuki.rollout import State, restoring
+from tasuki.rollout.hardware.records import Home, Topology, pack
 from tasuki.store import Backup
+from tasuki.wire.directory import NodeAddresses
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,11 +32,38 @@ def losses(copy: Backup) -> list[Loss]:
     return [loss for loss in _possible_losses(state_of(copy)) if loss.digest not in sound]
 
 
-def ledger_after_restore(copy: Backup, fabric: Fabric, replaced: Mapping[str, bytes]) -> dict[str, bytes]:
+def is_behind(copy: Backup, earlier: Backup) -> bool:
+    """Say whether a copy cannot have come from a later state of the store that an earlier one is of.
+
+    That is so if the store was lost or rolled back. A new one may soon have counted further, but is blank.
+    """
+    new, old = state_of(copy), state_of(earlier)
+    return new.serial < old.serial or (_is_blank(new) and bool(old.deployments or old.tenants))
+
+
+def _is_blank(state: State) -> bool:
+    has_history = any(event.deployment or event.kind == "tenant_removed" for event in state.events.values())
+    return not (state.deployments or state.tenants or has_history)
+
+
+def homes_of(nodes: Mapping[str, NodeAddresses]) -> dict[str, Home]:
+    """Return where these nodes run, in the form that a topology stores."""
+    homes = {}
+    for name, node in nodes.items():
+        kinds = ("p4runtime", "link", "vxlan", "process_probe")
+        addresses = {kind: str(address) for kind in kinds if (address := getattr(node, kind))}
+        homes[name] = Home(node.machine, node.device_id, addresses)
+    return homes
+
+
+def ledger_after_restore(
+    copy: Backup, fabric: Fabric, replaced: Mapping[str, bytes], *, homes: Mapping[str, Home] | None = None
+) -> dict[str, bytes]:
     """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one.
 
     The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`.
-    A copy that does not fit it is refused.
+    A copy that does not fit it is refused. With the `homes` of its nodes `fabric` is stored too, since a lost
+    store may have been all that could tell a machine which starts from the cluster file of a change.
     """
     saved, topology = state_of(copy), ledger.topology_of(replaced)
     if topology:
@@ -42,6 +71,10 @@ def ledger_after_restore(copy: Backup, fabric: Fabric, replaced: Mapping[str, by
     state = restoring.restored(saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time())
     if topology:
         state.set_topology(topology)
+    elif homes:
+        serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
+        last_device_id = max(last_device_id, saved.topology.last_device_id if saved.topology else 0)
+        state.set_topology(Topology(pack(fabric), serial, serial, homes=homes, last_device_id=last_device_id))
     if reasons := [api.Reason.model_validate(each) for each in restoring.misfits(state, fabric)]:
         raise api.RefusedError(f"The backup does not fit the fabric. {reasons[0].message}", reasons)
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}

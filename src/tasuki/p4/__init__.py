@@ -49,6 +49,7 @@ from tasuki.p4.hashes import CRCS, HASHES, Crc
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
 from tasuki.p4.interpreter.values import apply_operator, stored
+from tasuki.p4.metering.buckets import BUCKETS_PREFIX, later_by
 from tasuki.p4.metering.rates import (
     RATES_PREFIX,
     MeterConfig,
@@ -159,6 +160,7 @@ from tasuki.p4.statements import (
 
 __all__ = [
     "ARRIVAL_TIME",
+    "BUCKETS_PREFIX",
     "CHECKSUM_ERROR",
     "COMPARISONS",
     "CONNECTIVES",
@@ -306,6 +308,7 @@ __all__ = [
     "is_added",
     "is_boolean",
     "is_glue",
+    "later_by",
     "least_growth_bytes",
     "load_entries",
     "load_externs",

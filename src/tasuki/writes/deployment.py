@@ -188,6 +188,9 @@ class DeploymentWrites:
         self._opened.pop(lineage, None)
         self._decided.pop(lineage, None)
 
+    def has_receipt(self, repeatable: Repeatable) -> bool:
+        return repeatable.key in self._receipts
+
     def receipt_keys(self) -> set[str]:
         return {log.receipt_key(self.id, key) for key in self._receipts}
 

@@ -324,6 +324,19 @@ async def read_pages(leader: Leader, deployment: Deployment, register: Register)
     return pages
 
 
+async def clock_lag_us(leader: Leader, deployment: Deployment, register: Register) -> int:
+    """Return how far the clock of a register's owner is behind this machine's."""
+
+    async def ask(owner: str, generation: int) -> int:
+        asked_us = time.monotonic_ns() // 1000
+        answer = await leader.fleet.read_page(owner, OwnerQuery(register.id, generation, 0, 1))
+        answered_us = time.monotonic_ns() // 1000
+        # The least that the answer proves, which on one machine is none.
+        return min(max(answer.now_us, asked_us), answered_us) - answer.now_us
+
+    return await _ask_owner(leader, deployment, register, ask)
+
+
 async def each_cell(
     leader: Leader, deployment: Deployment, name: str, indexes: range
 ) -> AsyncIterator[tuple[int, int]]:

@@ -13,7 +13,7 @@ from itertools import islice
 from typing import Any
 
 from tasuki import api, p4
-from tasuki.control.inspection.arrays import read_pages
+from tasuki.control.inspection.arrays import clock_lag_us, read_pages
 from tasuki.control.inspection.narration import Narrator, Passes, copies_of
 from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
@@ -32,18 +32,23 @@ MOST_COPIES = 64
 
 
 class _PagedCells(dict[int, int]):
-    """A register for the interpreter. It holds what that writes, and opens a page only to `get` a cell."""
+    """A register for the interpreter. It holds what that writes, and opens a page only to `get` a cell.
 
-    def __init__(self, pages: list[Page]) -> None:
+    A meter's buckets hold times. They are moved by `lag_us`, from their owner's clock to the trace's.
+    """
+
+    def __init__(self, pages: list[Page], lag_us: int = 0) -> None:
         super().__init__()
         self._pages = pages
+        self._lag_us = lag_us
 
     def get(self, index: int, default: Any = None, /) -> Any:
         if index in self:
             return self[index]
         for page in self._pages:
             if page.start <= index < page.stop:
-                return page.nonzero().get(index, default)
+                cell = page.nonzero().get(index)
+                return default if cell is None else p4.later_by(cell, self._lag_us)
         return default
 
 
@@ -108,7 +113,10 @@ async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deplo
     registers: dict[str, dict[int, int]] = {}
     for segment in release.chain.segments:
         for register in segment.registers:
-            registers[register.name] = _PagedCells(await read_pages(leader, deployment, register))
+            pages = await read_pages(leader, deployment, register)
+            holds_times = pages and register.name.startswith(p4.BUCKETS_PREFIX)
+            lag_us = await clock_lag_us(leader, deployment, register) if holds_times else 0
+            registers[register.name] = _PagedCells(pages, lag_us)
     return Snapshot(
         deployment.name,
         release.version,

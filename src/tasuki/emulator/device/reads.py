@@ -107,7 +107,7 @@ def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery
             raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
         marks, values = cells.copy_of(span)
     page = Page.of(span.start, marks, values) if span else None
-    return externs.NextPage(page, device.node.stamp(query.register_id))
+    return externs.NextPage(page, device.node.stamp(query.register_id), time.monotonic_ns() // 1000)
 
 
 def _fill(device: Device, order: externs.FillOrder) -> None:

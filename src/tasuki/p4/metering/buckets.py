@@ -22,6 +22,8 @@ from tasuki.p4.metering.rates import (
 from tasuki.p4.program import Action, Array, FieldType, Key, Parameter, Table
 from tasuki.p4.statements import Assign, ReadRegister, Statement, WriteRegister
 
+BUCKETS_PREFIX = f"{METER_PREFIX}_buckets."
+
 _GREEN, _YELLOW, _RED = 0, 1, 2
 _MILLION = 1_000_000
 _TIME_BITS = 48
@@ -40,6 +42,12 @@ _PARAMETERS = (
 )
 
 
+def later_by(cell: int, lag_us: int) -> int:
+    """Return a cell as it would be on a clock that is `lag_us` ahead of the one that wrote it."""
+    last_us = (cell >> 2 * _DEBT_BITS) % (1 << _TIME_BITS)
+    return cell + (max(lag_us, -last_us) << 2 * _DEBT_BITS) if cell else 0
+
+
 class Buckets:
     """One meter's register and metadata. The table reads `index`, and leaves its verdict in `colour`.
 
@@ -49,7 +57,7 @@ class Buckets:
     def __init__(self, meter: Array, *, is_direct: bool) -> None:
         self.meter, self.is_direct = meter, is_direct
         cell_bits = _CELL_BITS + _OWNER_BITS * is_direct
-        self.register = Array(f"{METER_PREFIX}_buckets.{meter.name}", "register", meter.size, cell_bits)
+        self.register = Array(f"{BUCKETS_PREFIX}{meter.name}", "register", meter.size, cell_bits)
         self.header = f"{METER_PREFIX}.{meter.name}"
         self.fields: dict[str, FieldType] = {}
         self.index = self.field("index", ROW_ID_BITS if is_direct else INDEX_BITS)

@@ -126,11 +126,12 @@ class RegisterQuery(_Query, frozen=True):
 class NextPage(msgspec.Struct, frozen=True):
     """The first page in which any cell was ever written, if there is one. It travels as MessagePack.
 
-    Of two holders, the one with the higher `stamp` has the later writes.
+    Of two holders, the one with the higher `stamp` has the later writes. `now_us` is the switch's clock.
     """
 
     page: Page | None
     stamp: tuple[int, int]
+    now_us: int = 0
 
 
 class CaptureQuery(_Query, frozen=True):
