@@ -1,6 +1,6 @@
 # What was sent between a stop and a deployment's new routes was counted against nobody
 
-**Seen.** The author of the fixes to stops listed it as a known issue. After a planned stop or a restore, a packet that waited over a second
+**Seen.** The author of the fixes to stops listed it as a known issue. After a planned stop or a restore, a packet that waited over 2 s
 for routes was dropped as `unknown_vni`, and not in its deployment's drops.
 
 **Cause.** A rack was told only of the ports of deployments that had routes.
@@ -10,4 +10,4 @@ packets as it does for any port that is about to open, and counts those that it 
 
 **Test.** `test_what_is_sent_while_a_deployment_waits_long_for_routes…` in `tests/rollout/test_stops.py`.
 
-**Cost.** A packet that was sent up to 10 s before a start is now delivered after it.
+**Cost.** A packet that was sent up to 20 s before a start is now delivered after it.

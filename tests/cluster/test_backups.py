@@ -233,3 +233,12 @@ def test_a_stopped_cluster_on_etcd_is_backed_up_restored_and_started_with_a_dama
     with running_rig(tmp_path, "etcd") as rig:
         assert mark_of(rig, "app", 100) == 7
         assert "restored" in [event.kind for event in rig.client.events()]
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
+@pytest.mark.xfail(reason="A command cannot start the store's members on other machines.", strict=True)
+@pytest.mark.timeout(300)
+def test_a_stopped_cluster_on_several_machines_is_backed_up(tmp_path):
+    with running_machines(pods(2), tmp_path):
+        pass
+    assert tasuki("store", "backup", tmp_path / "backup", "--state", tmp_path / "a").returncode == 0

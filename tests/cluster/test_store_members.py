@@ -174,6 +174,27 @@ async def test_a_member_with_a_flipped_bit_is_found_out_and_starts_afresh(file, 
     assert [member for member in MEMBERS if (cluster.state.disk(member) / "damaged").exists()] == [damaged]
 
 
+@pytest.mark.xfail(reason="etcd sends a member that lags far its leader's database, with any damage in it.")
+async def test_a_flipped_bit_does_not_spread_to_a_member_that_was_long_away(file):
+    with running_members(file) as cluster:
+        await acknowledge(cluster, "the key")
+        await stop_with_all_in_the_database(cluster)
+        flip_a_bit(cluster.state.disk(A), b"the key")
+        cluster.start(A)
+        cluster.start(B)
+        await read_from(cluster, A, "any")
+        with connect(cluster, A) as first, connect(cluster, B) as second:
+            put = partial(first.call, "KV/Put", messages.PutRequest(key=b"other"), timeout_s=30)
+            for _ in range(40):  # more entries than etcd keeps for a member that lags
+                await asyncio.gather(*(once_available(put) for _ in range(200)))
+            status = await first.call("Maintenance/Status", messages.StatusRequest(), timeout_s=30)
+            if status.leader != status.header.member_id:
+                move = messages.MoveLeaderRequest(targetID=status.header.member_id)
+                await second.call("Maintenance/MoveLeader", move, timeout_s=30)
+        cluster.start(C)
+        assert await read_from(cluster, C, "the key") == b"saved"
+
+
 def crash_three_times(cluster, member):
     for _ in range(3):
         cluster.start(member)

@@ -269,7 +269,7 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
     world.wait(after_s)
     port = world.promises.stored["a"][1].chain.service.ports[0]
     world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
-    world.wait(15)
+    world.wait(25)
     start(world)
     world.settle()
     world.wait(10)
