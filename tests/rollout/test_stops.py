@@ -16,7 +16,7 @@ from tasuki.rollout import (
     waiting_for,
 )
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_full_links import with_a_thin_detour
+from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.simulator.tenants import MODEL
 
 
@@ -209,15 +209,15 @@ def test_a_stop_counts_the_packets_that_wait_at_a_rack_which_has_just_restarted(
 
 def with_room_on_two_spines() -> tuple[Scenario, list[str]]:
     """Return a world in which `a` runs on two spines, and no other switch holds tables."""
-    fabric = small_clos()
-    spines = sorted(name for name in fabric.switches if "spine" in name)[:2]
+    whole = small_clos()
+    spines = sorted(name for name in whole.switches if "spine" in name)[:2]
     switches = {
         name: switch
         if name in spines
         else replace(switch, model=replace(switch.model, name="bare", stages=0))
-        for name, switch in fabric.switches.items()
+        for name, switch in whole.switches.items()
     }
-    world = Scenario(replace(fabric, switches=switches))
+    world = Scenario(replace(whole, switches=switches))
     world.deploy("a", "x")
     return world, spines
 
@@ -259,8 +259,7 @@ def test_a_restore_loads_a_racks_only_switch_again():
 @pytest.mark.parametrize("interruption", [stop, stop_and_restart, restore])
 @pytest.mark.parametrize("after_s", [0, 1])
 def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its_own(interruption, after_s):
-    fabric = small_clos(model=replace(MODEL, reprogram_ms=20_000))
-    world = Scenario(fabric)
+    world = Scenario(small_clos(model=replace(MODEL, reprogram_ms=20_000)))
     world.deploy("a", "x")
     world.send_packets = lambda: None
     world.wait(2)
@@ -275,3 +274,21 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
     world.wait(10)
     fate = "delivered" if world.promises.packets[-1].delivered else "no_path"
     assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1}
+
+
+@pytest.mark.parametrize("interruption", [stop, restore])
+def test_a_way_round_a_drain_keeps_its_room_although_it_also_goes_round_something_else(interruption):
+    links = "wh9 hm9 me9 ht3 ts3 se3 hu3 uv3 ve3"
+    world = Scenario(fabric(links, "hv", from_rack="w", other_rack="v", to_rack="e"))
+    build = world.build("a", "x", copies=1)
+    world.acknowledge("a", build, world.propose("a", build, frozenset("v")))
+    world.settle()
+    world.wiring.kill("t")
+    world.wait(5)
+    world.change(intent.request_maintenance, "m", ["m"], "operator", allow_drops=False)
+    world.until(lambda: progress_of(world, "m") == "ready")
+    interruption(world)
+    world.submit("b", "x", racks=(1, -1), copies=1)
+    start(world)
+    world.wait(15)  # The links of each stored state have been checked.
+    assert version_met(world, "a") == 1

@@ -31,7 +31,7 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
             add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
     _book_unsaved_registers(state, fabric, now_s)
     for current in filter(None, map(saved.current, saved.deployments)):
-        keep_room_of_detour(state, current)
+        keep_room_of_detour(state, current, is_stopping=True)
     forget_lost_detours(state, fabric)
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for deployment in saved.deployments.values():

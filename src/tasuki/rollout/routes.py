@@ -453,11 +453,20 @@ def _holds_unscheduled_room(situation: Situation, proposal: Generation) -> bool:
     )
 
 
-def keep_room_of_detour(state: State, current: Generation) -> None:
-    """Reserve a way round drained switches that a repair or a stop will end. It may be the only one."""
+def keep_room_of_detour(state: State, current: Generation, *, is_stopping: bool = False) -> None:
+    """Reserve a way round drained switches that a repair or a stop will end. It may be the only one.
+
+    After a stop no routes hold any room. So then it is reserved even if it also avoids what will be back.
+    """
     release, drained = state.release(current.release), state.under_maintenance()
-    is_lasting = bool(current.missing) and current.missing <= drained and not harm(NO_ROUTES, current.routing)
-    if release and is_lasting and not release.detour_routes and not drained.isdisjoint(release.carrying):
+    goes_round = not drained.isdisjoint(current.missing) and (is_stopping or current.missing <= drained)
+    is_worth_keeping = goes_round and not harm(NO_ROUTES, current.routing)
+    if (
+        release
+        and is_worth_keeping
+        and not release.detour_routes
+        and not drained.isdisjoint(release.carrying)
+    ):
         state.releases[release.serial] = release.with_detour(current.routing)
 
 

@@ -176,7 +176,7 @@ def _end_all_routes(given: Situation, author: str) -> State:
             del state.generations[pending.number]
         current = state.current(deployment.id)
         if current and current.release is not None:
-            keep_room_of_detour(state, current)
+            keep_room_of_detour(state, current, is_stopping=True)
             number = state.next_serial()
             state.generations[number] = Generation(
                 number, deployment.id, None, NO_ROUTES, {}, (), frozenset(), situation.now_s, Stage.COMMITTED
