@@ -10,6 +10,7 @@ from tasuki.rollout.admission import Caller, Proposal, Submission, place_job
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
+from tests.simulator.tenants import MODEL
 
 
 def three_hosts() -> Scenario:
@@ -148,3 +149,23 @@ def test_a_detour_borrows_the_room_of_the_version_that_it_is_made_for():
     cluster.deploy("b", "x", blocks=9, copies=1, racks=(1, 2))
     assert not any(generation.borrows_from for generation in cluster.leader.state.generations.values())
     cluster.expect_nothing_lost()
+
+
+def test_a_flip_that_only_others_waves_obstruct_goes_before_the_next_and_is_not_placed_again():
+    """Version 2 of a is on m, and has room only by way of t and u. Each takes 3 s to load, for b and c."""
+    made = fabric("he9 ne9 mt9 tu9 ue9 me1", "hmntu", from_rack="hmn", to_rack="e")
+    slow = {name: replace(made.switches[name], model=replace(MODEL, reprogram_ms=3000)) for name in "tu"}
+    cluster = Scenario(replace(made, switches={**made.switches, **slow}))
+
+    def put_on(switch: str, name: str, segments: str, **options) -> None:
+        build = cluster.build(name, segments, blocks=9, copies=1, **options)
+        cluster.acknowledge(name, build, cluster.propose(name, build, frozenset("hmntu") - {switch}))
+
+    put_on("h", "a", "x")
+    cluster.settle()
+    put_on("m", "a", "y")
+    put_on("t", "b", "x", pps=1)
+    cluster.wait(2)
+    put_on("u", "c", "x", pps=1)
+    cluster.until(lambda: cluster.deployment("a").live_version == 2, within_s=2.5)
+    assert "rearranged" not in {event.kind for event in cluster.leader.state.events.values()}

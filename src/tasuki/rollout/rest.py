@@ -43,6 +43,23 @@ def is_at_rest(situation: Situation, *, stalled: str | None = None) -> bool:
     return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
 
 
+def flips_awaiting_rest(situation: Situation) -> set[str]:
+    """Return the deployments whose flip has failed only while routes were not at rest.
+
+    They have the right of way, and are not placed again yet. Beside a failure, rest may be long in coming.
+    """
+    state, policy, waiting = situation.state, situation.policy, set()
+    patience_s = policy.wait_for_rest_s if situation.observed.down else policy.stalled_after_s
+    for name, setback in situation.memory.routes.items():
+        deployment = state.deployments.get(name) if setback.may_pass else None
+        coming = state.next_release(deployment) if deployment else None
+        if deployment and coming and coming.serial != deployment.serving:
+            is_in_time = situation.now_s < max(setback.first_s, coming.created_s) + patience_s
+            if is_in_time and all(situation.up(port.endpoint) for port in coming.chain.service.ports):
+                waiting.add(name)
+    return waiting
+
+
 def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
     """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
     situation = given.draft()

@@ -141,7 +141,9 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
     back = rest.what_is_back(situation, current)
     if not back:
         return False
-    if _is_flawed(current.routing, release) or current.borrows_from or situation.memory.awaiting_rest:
+    if _is_flawed(current.routing, release) or current.borrows_from:
+        return True
+    if situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation):
         return True
     for endpoint in situation.endpoints_of(current):
         uplinks = situation.fabric.endpoints[endpoint].switches
@@ -407,10 +409,20 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         ):
             situation.transition(switch, Cause.NEEDED)
 
+    _note_setback(situation, deployment, obstacles)
+
+
+def _note_setback(situation: Situation, deployment: Deployment, obstacles: tuple[Reason, ...]) -> None:
+    """A flip keeps its right of way until it is committed, or the next wave would replace its routes."""
+    if not obstacles and deployment.id in rest.flips_awaiting_rest(situation):
+        return
     setbacks = situation.memory.routes
     earlier = setbacks.pop(deployment.id, None)
     if obstacles:
-        setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
+        setback = situation.setback(earlier, _facts(situation, deployment), obstacles)
+        is_a_flip = release_to_run(situation, deployment) != deployment.serving
+        may_pass = is_a_flip and not rest.are_routes_at_rest(situation, besides=deployment.id)
+        setbacks[deployment.id] = replace(setback, may_pass=may_pass)
 
 
 def _passing_flaws(situation: Situation, proposal: Generation) -> tuple[Reason, ...]:

@@ -234,12 +234,16 @@ def _standing(report: NodeReport) -> object:
 
 @dataclass(frozen=True, slots=True)
 class Setback:
-    """An attempt that failed: against which facts, why, and when it did so first and last."""
+    """An attempt that failed: against which facts, why, and when it did so first and last.
+
+    A flip `may_pass` if others' switches were away, or their routes changing, when it was last tried.
+    """
 
     facts: Hashable
     reasons: tuple[Reason, ...]
     first_s: float
     last_s: float
+    may_pass: bool = False
 
 
 @dataclass(slots=True)

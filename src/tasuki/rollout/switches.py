@@ -261,7 +261,8 @@ def claim(situation: Situation) -> Procedure[Situation]:
         # They have no routes yet, so nothing would show that they need the next switch too.
         return situation
     to_load = _due(situation, lacking)
-    if _awaiting_rest(situation) and not rest.are_routes_at_rest(situation):
+    is_rest_awaited = _awaiting_rest(situation) and not rest.are_routes_at_rest(situation)
+    if is_rest_awaited or rest.flips_awaiting_rest(situation):
         to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
     elif not to_load:
         to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))

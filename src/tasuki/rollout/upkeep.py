@@ -13,7 +13,7 @@ from statistics import fmean
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room
-from tasuki.rollout import intent
+from tasuki.rollout import intent, rest
 from tasuki.rollout.admission import Admission, Move, Subject, place_move
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker
@@ -471,6 +471,8 @@ def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) 
         return False
     has_its_endpoints = all(situation.up(port.endpoint) for port in coming.chain.service.ports)
     if not has_its_endpoints and coming.serial == deployment.target:
+        return False
+    if deployment.id in rest.flips_awaiting_rest(situation):
         return False
     return situation.now_s > max(setback.first_s, coming.created_s) + situation.policy.move_after_s
 
