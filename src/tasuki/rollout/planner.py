@@ -53,12 +53,14 @@ def step(given: Situation) -> Procedure[State]:
     repairs = {name: need for name, need in _needs(situation, only_repairs=True) if need is Need.REPAIR}
     yield from routes.renew(situation, repairs)
     buffering.sweep(situation)
-    if not (has_news or _is_repairing(situation) or restarts.awaiting_a_rack(situation)):
+    gives_way = _gives_way(situation, has_laid_repairs=bool(repairs))
+    if not (has_news or gives_way or restarts.awaiting_a_rack(situation)):
         situation = yield from switches.claim(situation)
         switches.advance(situation)
         # Somebody waits for a flip, and nobody for better routes.
         needs = sorted(_needs(situation), key=lambda each: not _is_awaited(situation.state, each[0]))
         yield from routes.renew(situation, dict(needs[: given.policy.renewals_in_a_step]))
+        situation.memory.giving_way_since_s = None
 
     _forget(situation)
     with situation.containing_faults(None):
@@ -181,6 +183,16 @@ def _first_versions_that_wait(situation: Situation) -> set[str]:
         if is_growing and min(ages_s) >= 0 and max(ages_s) < policy.patience_s(len(crowd) + newcomers):
             waiting.update(crowd)
     return waiting
+
+
+def _gives_way(situation: Situation, *, has_laid_repairs: bool) -> bool:
+    """Say whether other work stands back for repairs. It gets a step now and then, even if they never end."""
+    memory = situation.memory
+    if not _is_repairing(situation):
+        return False
+    if memory.giving_way_since_s is None:
+        memory.giving_way_since_s = situation.now_s
+    return has_laid_repairs or situation.now_s < memory.giving_way_since_s + situation.policy.right_of_way_s
 
 
 def _is_repairing(situation: Situation) -> bool:

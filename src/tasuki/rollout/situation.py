@@ -264,6 +264,8 @@ class Memory:
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
     swept_s: dict[tuple[str, str], float] = field(default_factory=dict)
     """By node and deployment, when its buffered packets were last swept, or else first seen."""
+    giving_way_since_s: float | None = None
+    """Since when drains, loads and flips have been standing back for repairs."""
     taken_in: tuple[Stamp, int] | None = None
     """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)
