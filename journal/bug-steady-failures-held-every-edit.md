@@ -1,6 +1,6 @@
 # A stream of failures held up every edit and drain
 
-**How it showed.** A review of the fixes for drains ran the promise check on `planted-wan`. No switch began to drain for 50 s, half of them with
+**How it showed.** A review of the fixes for drains ran the promise check on `planted-wan`. No switch began to drain for 50 s, 31 of them with
 a leader, and two drains were undecided after a minute. In the simulator an edit waited for as long as another deployment's spines kept pausing.
 
 **Cause.** Drains, loads and flips stand back for a repair, for 5 s at most. But each repair had 5 s of its own, and the next began before the last had ended.
