@@ -88,6 +88,17 @@ def test_a_register_keeps_its_presets_through_an_edit_that_gives_none():
     assert second.build.banks == first.build.banks
 
 
+def test_a_register_keeps_its_presets_through_versions_that_only_declare_it():
+    first, idle = compiled(preset(deployment(10), 5)), deployment(10)
+    for action in idle["program"]["actions"]:
+        action["primitives"] = [each for each in action["primitives"] if "register" not in each["op"]]
+    second = compiled(idle, first)
+    assert second.build.unused_registers
+    again = compiled(deployment(10), compiled(idle, second))
+    assert register_ids(again) == register_ids(first)
+    assert any(p4.presets_in_bank(again.blobs[bank]) for bank in again.build.banks)
+
+
 def test_no_segment_of_an_earlier_compiler_is_used_again_and_registers_are_kept():
     first = compiled(deployment(10))
     sound = decode_split(first.blobs[first.build.split])

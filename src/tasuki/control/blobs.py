@@ -105,6 +105,5 @@ def _named_by_builds(releases: Iterable[Release]) -> set[str]:
     named: set[str] = set()
     for release in releases:
         named.update((release.build.split, *release.build.programs, *release.build.banks))
-        if release.build.catalog:
-            named.add(release.build.catalog)
+        named.update(filter(None, (release.build.catalog, release.build.unused_presets)))
     return named

@@ -32,6 +32,7 @@ from tasuki.p4 import (
     read_settings,
     signature_of,
 )
+from tasuki.p4.presets import write_presets
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
@@ -61,7 +62,7 @@ def blobs_needed(job: CompileJob) -> set[str]:
     """Return the digests of the latest earlier build's split, and of the banks of all of them."""
     digests = {build.split for build in job.earlier[-1:]}
     for build in job.earlier:
-        digests.update(build.banks)
+        digests.update(filter(None, (*build.banks, build.unused_presets)))
     return digests
 
 
@@ -116,8 +117,11 @@ def compile_version(
     result = with_omissions(result, find_omissions(request.program, request.entries))
     shapes = [shape for segment in result.segments for shape in segment.registers]
     registers = {shape: _register(job, shape, entries.presets.get(shape.name)) for shape in shapes}
-    kept_presets = _earlier_presets(job, blobs, {register.id for register in registers.values()})
+    unused = _unused_registers(job, program, entries, shapes)
+    kept_presets = _earlier_presets(job, blobs, {register.id for register in (*registers.values(), *unused)})
     entries = replace(entries, presets={**kept_presets, **entries.presets})
+    idle = {each.name: entries.presets[each.name] for each in unused if each.name in entries.presets}
+    idle_bank = msgspec.json.encode({"register_entries": write_presets(idle)}) if idle else b""
     banks = segment_entries(program, result, entries)
     try:
         targets.load_banks(result.segments, banks)
@@ -143,10 +147,12 @@ def compile_version(
         banks=tuple(map(digest, banks)),
         catalog=digest(catalog),
         lineage=kept.lineage if kept else job.version,
-        unused_registers=_unused_registers(job, program, entries, shapes),
+        unused_registers=unused,
+        unused_presets=digest(idle_bank) if idle else "",
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
-    return Compiled(build, dict(zip(names, (stored, catalog, *programs, *banks), strict=True)))
+    made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
+    return Compiled(build, made | ({build.unused_presets: idle_bank} if idle else {}))
 
 
 def catalog_of(name: str, body: bytes) -> bytes:
@@ -281,8 +287,9 @@ def _earlier_presets(
     """Return, by name, the presets that these registers began with. They last for as long as the id does."""
     presets: dict[str, Mapping[int, int]] = {}
     for build in job.earlier:
-        for segment, bank in zip(build.chain.segments, build.banks, strict=True):
-            names = {register.name for register in segment.registers if register.id in register_ids}
+        held = zip((segment.registers for segment in build.chain.segments), build.banks, strict=True)
+        for registers, bank in (*held, (build.unused_registers, build.unused_presets)):
+            names = {register.name for register in registers if register.id in register_ids}
             if names and bank in blobs:
                 given = presets_in_bank(blobs[bank])
                 presets.update({name: given[name] for name in names & given.keys()})

@@ -87,6 +87,8 @@ def _possible_losses(state: State) -> Iterator[Loss]:
         yield Loss(build.split, f"The split of {version} is damaged.", vital=True)
         if build.catalog:
             yield Loss(build.catalog, f"The entries that {version} starts from are damaged.", vital=True)
+        if build.unused_presets:
+            yield Loss(build.unused_presets, f"The presets that {version} keeps are damaged.", vital=False)
         for index, (program, bank) in enumerate(zip(build.programs, build.banks, strict=True)):
             yield Loss(program, f"Segment {index} of {version} is damaged.", vital=True)
             yield Loss(bank, f"The entries of segment {index} of {version} are damaged.", vital=True)

@@ -82,6 +82,7 @@ class Build:
 
     `lineage` names the log of the writes that it meets (see `writes/log.py`). `unused_registers` are still
     declared, though no table uses them any more. They take no room on a switch, and their cells are stored.
+    If any of them has presets, `unused_presets` names a bank with only those.
     """
 
     chain: Chain
@@ -93,6 +94,7 @@ class Build:
     lineage: int = 0
     compiler: int = COMPILER_VERSION
     unused_registers: tuple[Register, ...] = ()
+    unused_presets: str = ""
 
     @property
     def registers(self) -> list[Register]:
