@@ -1,14 +1,17 @@
 """Holds split programs against the unsplit ones, on programs of every origin.
 
-    python -m benchmarks.compiler.split_fuzz SOURCE... [--seeds N] [--first-seed N] [--interpreter-only]
+    python -m benchmarks.compiler.split_fuzz SOURCE... [--seeds N] [--first-seed N]
+                                             [--edits] [--interpreter-only]
 
 A source is one of these:
 
-    ordinary, reshaping, strange, sparse   a kind of small program, drawn anew for each seed
-    a workload folder                      its deployments, with their own entries and packets on even seeds
-    PROGRAM.json                           any BMv2 program, such as one of p4c's compiled samples
+    ordinary, reshaping, strange, sparse, looping
+                        a kind of small program, drawn anew for each seed
+    a workload folder   its deployments, with their own entries and packets on even seeds
+    PROGRAM.json        any BMv2 program, such as one of p4c's compiled samples
 
 Each run cuts a program at random, so that a small one is split too, with all passes or a random few.
+With --edits, the splitter itself cuts it for small switches, starting from its split of an earlier version.
 Entries and packets are drawn unless the program brings its own. The chain must agree with the program in
 the interpreter (output, registers, counters, bytes on each link), and then on simple_switch. Where a program
 reads a clock or the like, only those packets count for which the unsplit program gave the interpreter's
@@ -30,8 +33,9 @@ from benchmarks.compiler.p4_agreement import has_one_answer
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.split import ALL_PASSES, Split
-from tests.support.chains import differences, on_simple_switch, split_at_random
+from tests.support.chains import differences, on_simple_switch, split_as_an_edit, split_at_random
 from tests.support.programs.drawing import draw, with_replicas
+from tests.support.programs.looping import looping_program
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.reshaping import reshaping_program
 from tests.support.programs.strange import strange_tenant_program
@@ -42,6 +46,7 @@ KINDS: dict[str, Callable[[int], p4.Program]] = {
     "reshaping": lambda seed: reshaping_program(Random(seed)),
     "strange": strange_tenant_program,
     "sparse": partial(strange_tenant_program, sparse=True),
+    "looping": lambda seed: looping_program(Random(seed)),
 }
 
 
@@ -87,7 +92,7 @@ def runs_of(source: str, seeds: range) -> Iterator[Run]:
             yield Run(str(each), seed, is_deployment=bool(deployments))
 
 
-def compare(run: Run, *, interpreter_only: bool) -> tuple[str, str]:
+def compare(run: Run, *, interpreter_only: bool, edits: bool = False) -> tuple[str, str]:
     """A verdict, and its detail."""
     try:
         program, entries, packets = run.inputs()
@@ -95,8 +100,9 @@ def compare(run: Run, *, interpreter_only: bool) -> tuple[str, str]:
         return "not loaded", str(error)
     random = Random(run.seed)
     some_passes = {name for name in sorted(ALL_PASSES) if random.random() < 0.6}
+    cut = split_as_an_edit if edits else split_at_random
     try:
-        split = split_at_random(program, random, ALL_PASSES if run.seed % 3 < 2 else some_passes)
+        split = cut(program, random, ALL_PASSES if run.seed % 3 < 2 else some_passes)
     except UnsupportedError as error:
         return "refused", str(error)
     except Exception as error:  # one run's crash must not hide the others' verdicts
@@ -141,13 +147,15 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=2, help="runs of each program or kind")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--edits", action="store_true")
     parser.add_argument("--interpreter-only", action="store_true")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     runs = [run for source in options.sources for run in runs_of(source, seeds)]
     verdicts = Counter()
     with ProcessPoolExecutor(options.workers) as pool:
-        results = pool.map(partial(compare, interpreter_only=options.interpreter_only), runs)
+        compare_one = partial(compare, interpreter_only=options.interpreter_only, edits=options.edits)
+        results = pool.map(compare_one, runs)
         for run, (verdict, detail) in zip(runs, results, strict=True):
             verdicts[verdict] += 1
             if detail:

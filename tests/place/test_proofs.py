@@ -60,6 +60,16 @@ def test_links_that_others_hold_are_no_proof():
     assert is_proven(12, held_mbps=0)
 
 
+@pytest.mark.parametrize(("links", "code"), [("w-e", "no_path"), ("w-e w-a a-b b-e", "max_hops")])
+def test_a_link_that_is_drained_for_now_is_no_proof(links, code):
+    fabric = graph_fabric(links, {"west": "w", "east": "e"})
+    chain = chain_of([segment("only")], ["west", "east"], pairs=[(1, 2)], copies=1, max_hops=2)
+    assert isinstance(place(Network(fabric), chain, Occupancy()), Placement)
+    drained = replace(fabric, drained_links=frozenset([frozenset("we")]))
+    reasons = place(Network(drained), chain, Occupancy()).reasons
+    assert (reasons[0].code, any(reason.proven for reason in reasons)) == (code, False)
+
+
 def test_a_switch_that_only_a_bypass_would_cross_causes_no_refusal():
     models = dict.fromkeys("wme", FORWARD_ONLY) | {"t": replace(FORWARD_ONLY, route_entries=16)}
     fabric = graph_fabric("w-h h-m m-e h-t t-e", {"west": "w", "east": "e"}, mbps=1000, models=models)

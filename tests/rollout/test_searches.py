@@ -39,6 +39,15 @@ def test_each_split_is_searched_with_a_few_seeds_and_then_left():
     assert done[-1] is None
 
 
+def test_a_split_that_has_had_its_searches_gets_more_once_the_mtu_rises():
+    (state, now_s), searches = at_rest(a=3), Searches(0, DEFAULT_POLICY)
+    searches.follow_mtu(1514)
+    while search(searches, state, now_s):
+        searches.follow_mtu(1514)
+    searches.follow_mtu(9000)
+    assert search(searches, state, now_s)
+
+
 def test_a_large_deployment_that_is_edited_all_the_time_starves_no_other():
     (state, now_s), searches = at_rest(a=3, b=9), Searches(0, DEFAULT_POLICY)
     names = []

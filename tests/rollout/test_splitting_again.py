@@ -72,6 +72,13 @@ def test_a_release_that_is_stuck_is_split_again_once_room_for_that_has_come_back
     cluster.until(lambda: cluster.release("a").switches.isdisjoint(SPINES))
 
 
+@pytest.mark.parametrize(("mtu_bytes", "is_allowed"), [(1514, True), (9000, False)])
+def test_a_move_never_keeps_out_jumbo_frames_that_a_version_took(mtu_bytes, is_allowed):
+    old = FewLarge(blocks=15).release("a")
+    limited = replace(old.build, chain=replace(old.chain, frame_limit_bytes=2047))
+    assert (not intent.lowers_the_mtu(old, limited, mtu_bytes)) == is_allowed
+
+
 class AnyOf:
     def __init__(self, *builds) -> None:
         self._builds = builds

@@ -125,6 +125,13 @@ def test_real_programs_survive_any_cuts_with_their_own_entries_and_packets():
         assert not differences(program, split_at_random(program, Random(seed), ALL_PASSES), entries, packets)
 
 
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("edits", [False, True], ids=["at random", "as an edit"])
+def test_programs_whose_parsers_loop_survive_their_cuts(seed, edits):
+    verdict, detail = compare(Run("looping", seed), interpreter_only=True, edits=edits)
+    assert verdict in ("agrees in the interpreter", "refused"), detail
+
+
 @pytest.mark.parametrize(
     ("source", "seed"),
     [

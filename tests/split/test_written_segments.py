@@ -16,7 +16,14 @@ from tasuki.p4.work import worst_case
 from tasuki.split import ALL_PASSES, Limits, Split, split
 from tasuki.workload import RMT
 from tests.split.test_corners import program, splits
-from tests.support.chains import compile_at_random, differences, loaded, on_simple_switch, through_engines
+from tests.support.chains import (
+    compile_at_random,
+    differences,
+    loaded,
+    on_simple_switch,
+    split_plainly_at_random,
+    through_engines,
+)
 from tests.support.programs import samples
 from tests.support.programs.samples import KIND, OUT, SCRATCH, A, B, S, frame, out_of
 from tests.support.simple_switch import interpret, needs_simple_switch
@@ -198,6 +205,13 @@ def moving_options() -> p4.Program:
     return replace(whole, parser=samples.program().parser)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_the_plain_split_follows_a_varbit_that_is_moved_before_a_cut(seed):
+    whole = moving_options()
+    packets = [(1, frame(kind=kind, a=size, rest=b"\1\1data")) for kind in (0, 2) for size in range(5)]
+    assert not differences(whole, split_plainly_at_random(whole, Random(seed)), NO_ENTRIES, packets)
+
+
 def reading_an_absent_header() -> p4.Program:
     """Only kind 1 has `extra`, and every packet's parser goes by its field."""
     one = (p4.Masked(1, 1),)
@@ -225,9 +239,3 @@ def test_what_an_earlier_packet_left_on_simple_switch_neither_kills_nor_steers_a
     chain = compile_at_random(whole, Random(0), ALL_PASSES)
     found = on_simple_switch(whole, chain, NO_ENTRIES, packets, (0, 1, 2))
     assert found == interpret(whole, NO_ENTRIES, packets) != []
-
-
-@pytest.mark.xfail(reason="A segment keeps at most 2 KB of what a parser's loop overwrites.", strict=True)
-def test_a_jumbo_frame_whose_loop_overwrites_more_than_the_log_holds_is_delivered():
-    whole, packet = looping_over_options(1, 128), frame(rest=bytes([1, *bytes(17)]) * 150 + bytes(9))
-    assert not differences(whole, compile_at_random(whole, Random(0), ALL_PASSES), NO_ENTRIES, [(1, packet)])

@@ -1,21 +1,27 @@
 """Cuts a program at random, and holds the chain of its segments against the program itself."""
 
 import math
+import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
+from dataclasses import replace
+from functools import partial
 from random import Random
 
 from tasuki import p4
 from tasuki.emulator.engine import Result, Runner
 from tasuki.errors import UnsupportedError
-from tasuki.fabric import CARRIED_HEADER_PREFIX
+from tasuki.fabric import CARRIED_HEADER_PREFIX, Refusal, needs_of
+from tasuki.fabric.packing import chain_stages
 from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
+from tasuki.split import split as search_for_split
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
 from tasuki.split.packaging import compiled_split, plain_split
 from tasuki.split.plain import PlainSplitter
 from tasuki.workload import RMT
 from tests.support.programs.drawing import MOST_PASSES
+from tests.support.programs.rewording import before_an_edit
 from tests.support.simple_switch import Packets, run_program
 
 
@@ -64,6 +70,23 @@ def split_plainly_at_random(program: p4.Program, random: Random) -> Split:
     plain = PlainSplitter(program, Limits(RMT, 0))
     places = random.sample(sorted(plain.cuts), min(len(plain.cuts), random.randint(1, 5)))
     return plain_split(plain, sorted(places))
+
+
+def split_as_an_edit(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
+    """Split an earlier version for switches that are too short, and then the program itself from there.
+
+    Raises `UnsupportedError` for a refusal, unless that hides a failure of the compiler.
+    """
+    depth = max(chain_stages(needs_of(program), RMT), default=1)
+    limits = Limits(replace(RMT, stages=random.randint(1, max(1, depth - 1))), carried_budget_bytes=999)
+    find = partial(search_for_split, limits=limits, time_limit_s=0.02, clock=time.process_time, passes=passes)
+    earlier = find(before_an_edit(program, random), solver=random.choice(["default", "default", "plain"]))
+    previous = earlier if isinstance(earlier, Split) else None
+    found = find(program, previous=previous, improve=random.random() < 0.2)
+    if isinstance(found, Refusal):
+        reason = found.reasons[0]
+        raise (RuntimeError if reason.code == "internal_error" else UnsupportedError)(reason.message)
+    return found
 
 
 def loaded(program: p4.Program, split: Split, entries: p4.Entries) -> list[tuple[p4.Program, p4.Entries]]:

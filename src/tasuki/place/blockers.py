@@ -48,18 +48,22 @@ def _of_ports_apart(site: Site) -> Iterator[Reason]:
                 " and every port must reach every port."
             )
             remedy = "Move one of the ports."
-            yield Reason("no_path", message, proven=True, subjects=(first, name), remedy=remedy)
+            # A drained link will be back, so it proves nothing.
+            proven = site.network.whole().hops(first, name) >= FAR
+            yield Reason("no_path", message, proven=proven, subjects=(first, name), remedy=remedy)
 
 
 def _of_shortest_paths(site: Site) -> Iterator[Reason]:
     """Finds the demands whose shortest path is longer than `max_hops` already."""
     service, view = site.chain.service, site.network.without(Outage())
     endpoints = {port.port: port.endpoint for port in service.ports}
-    too_far = {}
+    too_far, proven = {}, False
     for demand in service.demand:
-        links = view.hops(endpoints[demand.from_port], endpoints[demand.to_port])
+        ends = endpoints[demand.from_port], endpoints[demand.to_port]
+        links = view.hops(*ends)
         if links < FAR and links - 1 > (service.max_hops or FAR):
             too_far[f"port {demand.from_port} to port {demand.to_port}"] = links - 1
+            proven |= site.network.whole().hops(*ends) - 1 > (service.max_hops or FAR)
     if too_far:
         flows, most = tuple(too_far), max(too_far.values())
         message = (
@@ -67,7 +71,7 @@ def _of_shortest_paths(site: Site) -> Iterator[Reason]:
             f" and max_hops is {service.max_hops}."
         )
         remedy = f"Raise max_hops to {max(most, len(site.chain.segments))} or more."
-        yield Reason("max_hops", message, most, service.max_hops, proven=True, subjects=flows, remedy=remedy)
+        yield Reason("max_hops", message, most, service.max_hops, proven, subjects=flows, remedy=remedy)
 
 
 def _of_demand(site: Site) -> Iterator[Reason]:

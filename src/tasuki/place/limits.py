@@ -123,7 +123,10 @@ class _Choices:
         budget_bytes = network.fabric.metadata_budget_bytes - TAG_BYTES
         self._largest_first = sorted([usual_model, *self.larger_models], key=size, reverse=True)
         self._largest = self._largest_first[0]
-        limits = Limits(usual_model, budget_bytes, most_segments, every_model=tuple(network.census.models))
+        every_model, mtu_bytes = tuple(network.census.models), network.fabric.mtu_bytes
+        limits = Limits(
+            usual_model, budget_bytes, most_segments, every_model=every_model, mtu_bytes=mtu_bytes
+        )
         self.usual = self._for(usual_model, limits)
 
     def for_shorter_chains(self) -> Iterator[Limits]:

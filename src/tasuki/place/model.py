@@ -69,6 +69,15 @@ class Chain:
     passes: int = 1
     warnings: tuple[Reason, ...] = ()
     growth_bytes: tuple[int, int] = (0, 0)
+    frame_limit_bytes: int | None = None
+
+    def tenant_mtu_bytes(self, mtu_bytes: int) -> int:
+        """Return the longest frame that may enter, on a fabric of this MTU."""
+        return min(mtu_bytes - self.metadata_bytes, self.frame_limit_bytes or mtu_bytes)
+
+    def limits_frames(self, mtu_bytes: int) -> bool:
+        """Say whether its split keeps out frames that the links would carry."""
+        return self.tenant_mtu_bytes(mtu_bytes) < mtu_bytes - self.metadata_bytes
 
     @property
     def reserved_bytes(self) -> int:
@@ -99,7 +108,8 @@ class Chain:
         """Describes a split whose segments have been named."""
         passes = service.passes(can_ask_for_more=split.envelope_bytes > 0)
         metadata_bytes = TAG_BYTES + split.carried_bytes + split.envelope_bytes
-        return cls(name, service, metadata_bytes, segments, passes, split.warnings, split.growth_bytes)
+        chain = cls(name, service, metadata_bytes, segments, passes, split.warnings, split.growth_bytes)
+        return replace(chain, frame_limit_bytes=split.frame_limit_bytes)
 
 
 @dataclass(frozen=True, slots=True)

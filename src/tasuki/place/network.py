@@ -69,6 +69,10 @@ class Network:
         """The network as routes see it during an outage, and without drained links. Views are cached."""
         return self._views(outage.nodes | outage.draining, outage.links | self.fabric.drained_links)
 
+    def whole(self) -> "View":
+        """The network with every link, drained or not."""
+        return self._views(frozenset(), frozenset())
+
 
 class View:
     """What is left of a network without some nodes and links. No path passes through an endpoint."""

@@ -187,7 +187,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         first_tags={peer: generation.first_tags[peer] for peer in (node, *sorted(peers))},
         bindings=bindings,
         ports=tuple(ports.values()),
-        tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
+        tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
         waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),

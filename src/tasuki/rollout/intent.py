@@ -232,7 +232,7 @@ def rearrange(
     deployment = _owner(situation, old)
     if deployment is None or (old.serial != deployment.target and build != old.build):
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
-    if reasons := lowers_the_mtu(old, build):
+    if reasons := lowers_the_mtu(old, build, situation.fabric.mtu_bytes):
         return Obstacle(reasons)
     if _is_indistinguishable(old, build, placement):
         return Obstacle((Reason("rollout", "Its rollout is obstructed, and no other placement was found."),))
@@ -246,19 +246,23 @@ def rearrange(
     return state
 
 
-def lowers_the_mtu(old: Release, build: Build) -> tuple[Reason, ...]:
-    """Say why another split may not replace a release of the same version, if it adds more bytes.
+def lowers_the_mtu(old: Release, build: Build, mtu_bytes: int) -> tuple[Reason, ...]:
+    """Say why another split may not replace a release of the same version, if it takes shorter frames.
 
-    Hosts size their frames by the bytes that the release adds now, and nothing would tell them.
+    Hosts size their frames by what the release takes now, and nothing would tell them.
     """
-    needed, allowed = build.chain.metadata_bytes, old.chain.metadata_bytes
-    if needed <= allowed:
+    before, after = (chain.tenant_mtu_bytes(mtu_bytes) for chain in (old.chain, build.chain))
+    if after >= before:
         return ()
+    remedy = "Lower its hosts' MTU, and apply the deployment again."
+    if build.chain.limits_frames(mtu_bytes):
+        message = f"The new split takes frames of {after} bytes, and version {old.version} takes {before}."
+        return (Reason("mtu", message, before, after, remedy=remedy),)
+    needed, allowed = build.chain.metadata_bytes, old.chain.metadata_bytes
     message = (
         f"The new split adds {needed} bytes, and version {old.version} adds {allowed}."
         " Its full frames would be dropped."
     )
-    remedy = "Lower its hosts' MTU, and apply the deployment again."
     return (Reason("metadata_budget", message, needed, allowed, remedy=remedy),)
 
 

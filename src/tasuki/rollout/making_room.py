@@ -174,7 +174,7 @@ class RoomMaker:
             is_current = self._now().state.deployments.get(deployment.id, deployment).target == release.serial
             if not (is_current and isinstance(compiled, Compiled)):
                 continue
-            if not intent.lowers_the_mtu(release, compiled.build):
+            if not intent.lowers_the_mtu(release, compiled.build, self._now().fabric.mtu_bytes):
                 splits.append(compiled)
                 has_new_splits = True
         return has_new_splits

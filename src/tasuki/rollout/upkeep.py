@@ -234,7 +234,7 @@ class Upkeep:
         def decide(situation: Situation, placement: Placement) -> State | Refusal:
             return intent.rearrange(situation, move.old, new.build, placement, why)
 
-        if reasons := intent.lowers_the_mtu(move.old, new.build):
+        if reasons := intent.lowers_the_mtu(move.old, new.build, self._now().fabric.mtu_bytes):
             return Refusal(reasons)
         if new.blobs:
             yield ForBlobs(new.blobs)
@@ -277,6 +277,7 @@ class Upkeep:
         are_edits_splitting = self._admission.compiling > len(self._improving)
         if len(self._improving) >= self._most_searches or are_edits_splitting or situation.state.maintenance:
             return None
+        self._searches.follow_mtu(situation.fabric.mtu_bytes)
         return self._searches.next_due(situation.state, situation.now_s, under_way=self._improving)
 
     def _improve(self, deployment: Deployment, old: Release) -> Procedure[None]:
@@ -288,7 +289,10 @@ class Upkeep:
         compiled = yield from self._admission.compile(replace(job, improve=True, seed=seed), None)
         if isinstance(compiled, Refusal):
             return
-        why = _MENDED if old.build.is_outdated else gain(old.chain, compiled.build.chain, situation.policy)
+        new, mtu_bytes = compiled.build.chain, situation.fabric.mtu_bytes
+        why = _MENDED if old.build.is_outdated else gain(old.chain, new, situation.policy)
+        if old.chain.limits_frames(mtu_bytes) and not new.limits_frames(mtu_bytes):
+            why = f"Another split takes frames of {new.tenant_mtu_bytes(mtu_bytes)} bytes."
         if why:
             move = Move(old, self._now().switches_to_avoid())
             try:
@@ -530,6 +534,13 @@ class Searches:
         self._policy = policy
         self._never = _Record(now_s)
         self._records: dict[str, _Record] = {}
+        self._mtu_bytes = 0
+
+    def follow_mtu(self, mtu_bytes: int) -> None:
+        """Search everything again once the MTU has risen, since some splits take no jumbo frames."""
+        if mtu_bytes > self._mtu_bytes:
+            self._records = {name: replace(record, of_split=0) for name, record in self._records.items()}
+        self._mtu_bytes = mtu_bytes
 
     def next_due(
         self, state: State, now_s: float, *, under_way: Collection[str]

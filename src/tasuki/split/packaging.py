@@ -1,12 +1,13 @@
 """Turns either method's programs into the segments that the rest of the system handles."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 from tasuki import p4
 from tasuki.fabric import needs_of
 from tasuki.split.carry import Abstraction, Part
 from tasuki.split.emit import segment_program
-from tasuki.split.parsing import PREFIX
+from tasuki.split.parsing import PREFIX, frame_limit_bytes
 from tasuki.split.plain import PlainSplitter
 from tasuki.split.report import carried_values
 from tasuki.split.result import CarriedValue, RegisterShape, Segment, Split
@@ -22,7 +23,9 @@ def compiled_split(abstraction: Abstraction, parts: Sequence[Part]) -> Split:
             )
         else:
             segments.append(segment_of(program))
-    return _chain(segments)
+    flow = abstraction.flow
+    limit_bytes = frame_limit_bytes(flow.wire, flow.program) if len(parts) > 1 else None
+    return replace(_chain(segments), frame_limit_bytes=limit_bytes)
 
 
 def plain_split(plain: PlainSplitter, places: Sequence[int]) -> Split:

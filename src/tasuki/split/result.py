@@ -22,6 +22,7 @@ class Limits:
 
     Only a table or an array's tables that cannot fit `model` may have a segment that needs one of `larger`.
     `every_model` are all that the fabric has. A refusal is proven only if it holds against each of them.
+    `mtu_bytes` is the fabric's. A split that carries all its frames is preferred to one with fewer bytes.
     """
 
     model: SwitchModel
@@ -29,6 +30,7 @@ class Limits:
     max_segments: int | None = None
     larger: tuple[SwitchModel, ...] = ()
     every_model: tuple[SwitchModel, ...] = ()
+    mtu_bytes: int = 1514
 
     def holds(self, needs: Needs, *, thorough: bool = False) -> bool:
         """Whether a segment with these needs is found to pack into a switch."""
@@ -88,6 +90,7 @@ class Split:
 
     `memo` is private to the splitter: what it needs to start the next edit from this split.
     The program itself adds between the two `growth_bytes` to a packet, in one pass.
+    No frame longer than `frame_limit_bytes` may enter, since the segments' parsers might lose it.
     """
 
     segments: tuple[Segment, ...]
@@ -96,6 +99,7 @@ class Split:
     envelope_bytes: int = 0
     warnings: tuple[Reason, ...] = ()
     growth_bytes: tuple[int, int] = (0, 0)
+    frame_limit_bytes: int | None = None
 
     def as_a_hint(self) -> "Split":
         """Keep only where a search may start, so that no segment of it is used again unchecked."""

@@ -1,7 +1,8 @@
 """The whole way from a program to its segments.
 
 Two methods propose a split: the compiler with its search, and the plain split. The one that carries less is
-written out, so the compiler's cleverness can never cost a byte or a refusal.
+written out, so the compiler's cleverness can never cost a byte or a refusal. But where only the plain split
+carries the fabric's jumbo frames, that is taken.
 """
 
 import gc
@@ -17,7 +18,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
-from tasuki.fabric import Reason, Refusal, needs_of
+from tasuki.fabric import TAG_BYTES, Reason, Refusal, needs_of
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
@@ -169,7 +170,23 @@ def _split(
         )
         if solver != "default":
             return judge.decide(compiled)
-        return _no_worse_than_plain(program, judge, compiled, usual_bytes)
+        found = _no_worse_than_plain(program, judge, compiled, usual_bytes)
+        return _for_jumbo_frames(program, judge, found) if isinstance(found, Split) else found
+
+
+def _for_jumbo_frames(program: p4.Program, judge: _Judge, found: Split) -> Split:
+    """Replace a split that cannot carry the fabric's longest frames by the plain one, if that fits."""
+    limits = judge.limits
+    tenant_mtu_bytes = limits.mtu_bytes - TAG_BYTES - found.carried_bytes
+    if found.frame_limit_bytes is None or found.frame_limit_bytes >= tenant_mtu_bytes:
+        return found
+    plain = judge.decide(_propose_plainly(program, limits, limits.carried_budget_bytes + 1))
+    if (
+        isinstance(plain, Refusal)
+        or limits.mtu_bytes - TAG_BYTES - plain.carried_bytes <= found.frame_limit_bytes
+    ):
+        return found
+    return plain
 
 
 def _no_worse_than_plain(

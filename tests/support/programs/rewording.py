@@ -25,6 +25,22 @@ def wrapped(program: p4.Program, condition: p4.Expression = ALWAYS_TRUE) -> p4.P
     )
 
 
+def before_an_edit(program: p4.Program, random: Random) -> p4.Program:
+    """Return an earlier version, in which some tables lacked statements, and some may have changed places."""
+
+    def shortened(node: p4.Node) -> p4.Node:
+        if not isinstance(node, p4.Table) or random.random() < 0.7:
+            return node
+        actions = [replace(a, body=a.body[: random.randint(0, len(a.body))]) for a in node.actions]
+        return replace(node, actions=tuple(actions))
+
+    def earlier(pipeline: p4.Pipeline) -> p4.Pipeline:
+        return replace(pipeline, nodes={name: shortened(node) for name, node in pipeline.nodes.items()})
+
+    program = replace(program, ingress=earlier(program.ingress), egress=earlier(program.egress))
+    return reordered(program, random) if random.random() < 0.3 else program
+
+
 def reordered(program: p4.Program, random: Random) -> p4.Program:
     """With many swaps of two tables that run one right after the other, and have nothing in common."""
     ingress, egress = (

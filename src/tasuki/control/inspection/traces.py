@@ -126,7 +126,7 @@ async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deplo
         (await leader.entries.read(deployment.name, View.copy, of=release)).found,
         registers,
         frozenset(situation.observed.down),
-        situation.fabric.mtu_bytes - release.chain.metadata_bytes,
+        release.chain.tenant_mtu_bytes(situation.fabric.mtu_bytes),
         time.monotonic_ns() // 1000,
     )
 

@@ -254,7 +254,7 @@ async def _frame_of(controller: Controller, request: p4r.StreamMessageRequest) -
         raise GRPCError(Status.FAILED_PRECONDITION, "No version with a `cpu_port` serves.")
     release = cpu_port[0]
     frame = (await switch.config(release.version)).pipeline.packet_out.to_frame(request.packet)
-    most_bytes = switch.leader.network.fabric.mtu_bytes - release.chain.metadata_bytes
+    most_bytes = release.chain.tenant_mtu_bytes(switch.leader.network.fabric.mtu_bytes)
     if not ETHERNET_HEADER_BYTES <= len(frame) <= most_bytes:
         raise invalid(f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes.")
     return frame

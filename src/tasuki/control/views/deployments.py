@@ -29,6 +29,13 @@ COUNTS_LAST_S = 0.25
 
 Counts = Mapping[str, Counter[str]]
 
+_FRAMES_LIMITED = Reason(
+    "frames_limited",
+    "Its MTU is lower than the fabric allows, since its segments keep only 2 KB of what its parser skips or"
+    " overwrites. The plain split has no such limit, and takes over if it fits.",
+    remedy="Extract into a header stack, or skip by a narrower field.",
+)
+
 
 class PacketCounts:
     """Adding up every node's tally costs more than the rest of an answer, so many answers share one sum."""
@@ -54,7 +61,11 @@ def deployment(
     is_serving = shown.serving is not None and not shown.is_starting
     is_live = shown.live_version == shown.version and is_serving
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
-    most_metadata_bytes = max(release.chain.metadata_bytes for release in _may_serve(state, shown))
+    mtu_bytes = situation.fabric.mtu_bytes
+    tenant_mtu_bytes = min(release.chain.tenant_mtu_bytes(mtu_bytes) for release in _may_serve(state, shown))
+    warnings = [*target.chain.warnings, *target.placement.warnings, *shown.stuck, *_outdated(state, shown)]
+    if target.chain.limits_frames(mtu_bytes):
+        warnings.append(_FRAMES_LIMITED)
     return api.Deployment(
         name=shown.name,
         tenant=shown.tenant or None,
@@ -65,7 +76,7 @@ def deployment(
         waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
         metadata_bytes=target.chain.metadata_bytes,
-        tenant_mtu_bytes=situation.fabric.mtu_bytes - most_metadata_bytes,
+        tenant_mtu_bytes=tenant_mtu_bytes,
         segments=len(target.chain.segments),
         hosts=tuple(hosts_of(situation, shown)),
         lost_copies=lost_copies(situation, shown),
@@ -76,9 +87,7 @@ def deployment(
         stale_counts_s=stale_counts_s(situation, shown.id, deaf_s),
         register_losses=state.totals.get(shown.id, Totals()).register_losses,
         stranded=reasons(current.routing.stranded if current else ()),
-        warnings=reasons(
-            (*target.chain.warnings, *target.placement.warnings, *shown.stuck, *_outdated(state, shown))
-        ),
+        warnings=reasons(warnings),
     )
 
 

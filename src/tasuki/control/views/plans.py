@@ -60,7 +60,7 @@ def maintenance_plan(drain: forecast.DrainForecast) -> api.MaintenancePlan:
 def _footprint(fabric: Fabric, chain: Chain, placement: Placement) -> api.Footprint:
     return api.Footprint(
         metadata_bytes=chain.metadata_bytes,
-        tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
+        tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
         segments=len(chain.segments),
         hosts=tuple(sorted({copy.switch for copies in placement.copies for copy in copies})),
     )

@@ -2,7 +2,8 @@
 
 from tasuki.split.parsing.constants import Constants, parser_constants
 from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts, read_while_absent, state_steered_by
-from tasuki.split.parsing.lengths import PARSED_BYTES, noting_lengths, varbit_bits
+from tasuki.split.parsing.jumbo import frame_limit_bytes
+from tasuki.split.parsing.lengths import PARSED_BYTES, noting_copied_lengths, noting_lengths, varbit_bits
 from tasuki.split.parsing.loops import MOST_LOG_BYTES
 from tasuki.split.parsing.replay import CHOICES, Choice
 from tasuki.split.parsing.stacks import without_stacks
@@ -29,6 +30,8 @@ __all__ = [
     "WireFormat",
     "checksum_fields",
     "following",
+    "frame_limit_bytes",
+    "noting_copied_lengths",
     "noting_lengths",
     "overran_skip",
     "parser_constants",

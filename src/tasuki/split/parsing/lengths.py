@@ -1,6 +1,6 @@
 """Makes a parser without stacks note the sizes from which egress's packet_length is worked out."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from tasuki import p4
@@ -46,9 +46,36 @@ def _noting(step: p4.ParserStep, program: p4.Program, varying: list[str]) -> Ite
             change = p4.op("-", int(isinstance(step, p4.SetValid)), p4.valid(header))
             yield p4.Assign(PARSED_BYTES, p4.op("+", PARSED_BYTES, p4.op("*", change, size)))
         case p4.CopyHeader(target, source) if target in varying:
-            yield p4.Assign(
-                varbit_bits(target), p4.op("?", p4.valid(source), *map(varbit_bits, (source, target)))
-            )
+            yield _copying_length(target, source)
         case p4.Assign(target, p4.Field() as origin) if program.type_of(target).varbit:
             yield p4.Assign(varbit_bits(target.header), varbit_bits(origin.header))
     yield step
+
+
+def _copying_length(target: str, source: str) -> p4.Assign:
+    length = p4.op("?", p4.valid(source), varbit_bits(source), varbit_bits(target))
+    return p4.Assign(varbit_bits(target), length)
+
+
+def noting_copied_lengths(program: p4.Program) -> p4.Program:
+    """Make the actions keep the parser's notes true where they copy a header that has a varbit."""
+
+    def noting(body: Iterable[p4.Statement]) -> Iterator[p4.Statement]:
+        for statement in body:
+            match statement:
+                case p4.If(condition, then, otherwise):
+                    yield p4.If(condition, tuple(noting(then)), tuple(noting(otherwise)))
+                case p4.CopyHeader(target, source) if program.headers[target].has_varbit:
+                    yield from (_copying_length(target, source), statement)
+                case _:
+                    yield statement
+
+    def noted(pipeline: p4.Pipeline) -> p4.Pipeline:
+        nodes = dict(pipeline.nodes)
+        for name, node in pipeline.nodes.items():
+            if isinstance(node, p4.Table):
+                actions = tuple(replace(action, body=tuple(noting(action.body))) for action in node.actions)
+                nodes[name] = replace(node, actions=actions)
+        return replace(pipeline, nodes=nodes)
+
+    return replace(program, ingress=noted(program.ingress), egress=noted(program.egress))

@@ -72,12 +72,12 @@ class Liveness:
         shapes, program = self._shapes, self._program
         headers = [name for name in self._outline.framed if any(shapes.may_have(r, name) for r in resumes)]
         live = frozenset().union(*(self.live[resume] for resume in resumes))
-        fields = [(field, self._type_of(field)) for field in sorted(live & self._written[place])]
+        fields = {field: self._type_of(field) for field in sorted(live & self._written[place])}
         for header in (program.headers[name] for name in headers if program.headers[name].has_varbit):
             most_bits = sum(kind.bits for kind in header.fields.values())
-            fields.append((varbit_bits(header.name), p4.FieldType(most_bits.bit_length())))
+            fields[varbit_bits(header.name)] = p4.FieldType(most_bits.bit_length())
         bulge_bytes = max(map(shapes.bulge_bytes, resumes))
-        return Cut(place, tuple(resumes), tuple(headers), tuple(fields), bulge_bytes)
+        return Cut(place, tuple(resumes), tuple(headers), tuple(fields.items()), bulge_bytes)
 
     def _type_of(self, field: p4.Field) -> p4.FieldType:
         return self._program.type_of({PORT: p4.EGRESS_SPEC, LENGTH: p4.PACKET_LENGTH}.get(field, field))

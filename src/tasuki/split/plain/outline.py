@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.split.naming import with_stable_names
-from tasuki.split.parsing import PREFIX, noting_lengths, without_stacks
+from tasuki.split.parsing import PREFIX, noting_copied_lengths, noting_lengths, without_stacks
 
 NOTES = f"{PREFIX}notes"
 """The metadata that a plain segment adds."""
@@ -59,7 +59,7 @@ def outline_of(source: p4.Program) -> Outline:
     program = without_stacks(p4.counting_own_bytes(with_stable_names(source)))
     if varying := {name for name, header in program.headers.items() if header.has_varbit}:
         _check_lengths_stay(program, varying)
-        program = noting_lengths(program)
+        program = noting_copied_lengths(noting_lengths(program))
     ingress, egress = (p4.in_program_order(p.start, p.nodes) for p in (program.ingress, program.egress))
     steps = (*ingress.values(), None, *egress.values())
     places = {node.name: place for place, node in enumerate(steps) if node}
@@ -70,11 +70,11 @@ def outline_of(source: p4.Program) -> Outline:
 
 
 def _check_lengths_stay(program: p4.Program, varying: set[str]) -> None:
-    """A link must say how long a varbit is, which only the parser that extracted it knows."""
+    """A link must say how long a varbit is, which is followed only through extractions and whole copies."""
     statements = [statement for node in program.nodes() for statement in p4.statements_in(node)]
     for state in program.parser.states.values():
-        statements += (s for s in state.steps if isinstance(s, p4.Assign | p4.SetValid | p4.CopyHeader))
-    for statement in (statement for statement in statements if not isinstance(statement, p4.SetInvalid)):
+        statements += (s for s in state.steps if isinstance(s, p4.Assign | p4.SetValid))
+    for statement in (s for s in statements if not isinstance(s, p4.SetInvalid | p4.CopyHeader | p4.If)):
         for field in p4.writes(statement, program):
             if field.header in varying and program.type_of(field).varbit:
                 raise UnsupportedError(f"The plain split cannot follow the length of {field}")

@@ -6,7 +6,7 @@ one adds a header that a later one takes off. Those bytes count as carried.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cache, reduce
+from functools import cache, cached_property, reduce
 from operator import and_, or_
 
 from tasuki import p4
@@ -50,7 +50,17 @@ class Shapes:
 
     def bulge_bytes(self, place: int) -> int:
         """Of a packet that waits at this place."""
-        return self._bulges[place]
+        return self._bulges[place] + self._copied_varbit_bytes
+
+    @cached_property
+    def _copied_varbit_bytes(self) -> int:
+        """Shapes take a varbit to keep the length with which it came, so each copy may add all of its own."""
+        program = self._program
+        steps = [step for state in program.parser.states.values() for step in state.steps]
+        steps += (statement for node in program.nodes() for statement in p4.statements_in(node))
+        targets = {step.target for step in steps if isinstance(step, p4.CopyHeader)}
+        copies = (program.headers[name] for name in self._outline.framed if name in targets)
+        return sum(kind.bits // 8 for header in copies for kind in header.fields.values() if kind.varbit)
 
     def _length(self, shape: int, *, varbits: bool) -> int:
         headers = (self._program.headers[name] for name in self._outline.framed if shape & self._bit[name])
