@@ -6,12 +6,12 @@ from dataclasses import replace
 import pytest
 
 from tasuki import p4
-from tasuki.fabric import Refusal
-from tasuki.place import Network, Occupancy, Placement, first_limits, place
+from tasuki.fabric import Needs, Refusal, TableNeed
+from tasuki.place import ChainSegment, Network, Occupancy, Placement, first_limits, place
 from tasuki.split import Split, split
 from tasuki.workload import RMT
 from tests.place import needless
-from tests.place.chains import FORWARD_ONLY, chain_of, graph_fabric, segment
+from tests.place.chains import FORWARD_ONLY, chain_of, graph_fabric, placed, segment
 from tests.support.programs import samples
 from tests.support.programs.samples import OUT, A, B
 
@@ -75,6 +75,15 @@ def test_a_switch_that_only_a_bypass_would_cross_causes_no_refusal():
     fabric = graph_fabric("w-h h-m m-e h-t t-e", {"west": "w", "east": "e"}, mbps=1000, models=models)
     chain = chain_of([segment("only")], ["west", "east"] * 12, pairs=[(1, 2)], copies=1)
     assert isinstance(place(Network(fabric), chain, Occupancy()), Placement)
+
+
+def test_segments_that_fit_one_switch_only_if_they_are_packed_together_are_placed():
+    """Alone, the first fills a stage. The second has a table for each stage."""
+    models = {"a": replace(RMT, stages=2, sram_blocks_per_stage=10), "b": FORWARD_ONLY}
+    fabric = graph_fabric("a-b", {"west": "a", "east": "b"}, models=models)
+    in_a_row = Needs((TableNeed("early", 5, 0), TableNeed("late", 5, 0, after=((0, 1),))))
+    chain = chain_of([segment("wide", 10), ChainSegment("deep", in_a_row, ())], ["west", "east"], copies=1)
+    assert placed(fabric, chain).hosts() == {"a"}
 
 
 @pytest.mark.xfail(reason="The searches are bounded, and miss a few placements on nearly full fabrics.")

@@ -7,7 +7,7 @@ by how late they ended, and so on to and fro: what overflowed is served first th
 
 import random
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tasuki.fabric.exact_packing import pack_exactly
 from tasuki.fabric.needs import Layout, Needs, StageUse
@@ -70,6 +70,28 @@ def pack(
         if layout := _try_packing(needs, model, free, attempt, rng):
             return layout
     return pack_exactly(needs, free) if thorough else None
+
+
+def pack_together(
+    segments: Sequence[Needs], model: SwitchModel, used: tuple[StageUse, ...], *, thorough: bool
+) -> list[Layout] | None:
+    """Return a layout for each segment. One by one, the first may take the very stages that the last needs."""
+    tables, arrays = [], []
+    for number, needs in enumerate(segments):
+        first = len(tables)
+        for table in needs.tables:
+            after = tuple((first + earlier, gap) for earlier, gap in table.after)
+            tables.append(replace(table, name=f"{number}/{table.name}", after=after))
+        arrays += [replace(array, name=f"{number}/{array.name}") for array in needs.arrays]
+    whole = pack(Needs(tuple(tables), tuple(arrays)), model, used, thorough=thorough)
+    if whole is None:
+        return None
+    layouts = []
+    for number, needs in enumerate(segments):
+        own_tables = {table.name: whole.tables[f"{number}/{table.name}"] for table in needs.tables}
+        own_arrays = {array.name: whole.arrays[f"{number}/{array.name}"] for array in needs.arrays}
+        layouts.append(Layout(own_tables, own_arrays))
+    return layouts
 
 
 def free_room(model: SwitchModel, used: tuple[StageUse, ...] = ()) -> list[StageUse]:

@@ -46,11 +46,19 @@ def place(
     site = Site(network, chain, occupancy, previous=previous, serving=serving, avoid=avoid)
     if successor:
         return _place_ahead_of(successor, site, seed, thorough=thorough)
-    return search(site, seed, Effort(math.inf), loosely=loosely, thorough=thorough and not loosely)
+    return search(
+        site, seed, Effort(math.inf), loosely=loosely, thorough=thorough and not loosely, may_repack=True
+    )
 
 
 def search(
-    site: Site, seed: int, effort: Effort, *, loosely: bool = False, thorough: bool = True
+    site: Site,
+    seed: int,
+    effort: Effort,
+    *,
+    loosely: bool = False,
+    thorough: bool = True,
+    may_repack: bool = False,
 ) -> Placement | Refusal:
     """Tries each search in turn, from the quickest and least disturbing to the most thorough."""
     earlier = None if loosely else site.previous or site.serving
@@ -71,7 +79,8 @@ def search(
             reasons = found.reasons
         placement = quick.in_turns(view)
         if placement is None and thorough:
-            placement = search_thoroughly(site, view, prices, seed, Effort(thorough_effort_ms, effort))
+            allowed = Effort(thorough_effort_ms, effort)
+            placement = search_thoroughly(site, view, prices, seed, allowed, may_repack=may_repack)
         if placement:
             return placement
     return Refusal(reasons)

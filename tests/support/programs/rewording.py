@@ -68,7 +68,7 @@ def _reordered(pipeline: p4.Pipeline, program: p4.Program, random: Random) -> p4
             node_at[first], node_at[second] = node_at[second], node_at[first]
 
     def name_at(place: str | None) -> str | None:
-        return node_at[place].name if place else None
+        return node_at[place].name if place in node_at else None
 
     nodes = {}
     for place, original in pipeline.nodes.items():

@@ -20,7 +20,7 @@ from tasuki.fabric import (
     stage_use,
     sum_stage_use,
 )
-from tasuki.fabric.packing import could_fit
+from tasuki.fabric.packing import could_fit, pack_together
 from tasuki.place.model import Chain, ChainSegment, Claim, Contest, Copy, Occupancy, Placed, each_copy
 from tasuki.place.network import Mask, Network, Vector
 
@@ -30,6 +30,7 @@ Totals = NDArray[np.float64]
 Use = tuple[StageUse, ...]
 
 _MANY_PINNED = 1 / 3
+_MOST_TABLES_PACKED_EXACTLY = 32
 
 
 def totals(needs: Needs) -> Totals:
@@ -68,6 +69,12 @@ def _over_stages(use: Iterable[StageUse]) -> tuple[int, int, int, int]:
 def pack_cached(needs: Needs, model: SwitchModel, used: Use) -> Layout | None:
     """Packs a segment. In an empty switch it looks thoroughly, since the splitter has promised a fit."""
     return pack(needs, model, used, thorough=not used)
+
+
+@lru_cache(maxsize=1024)
+def _pack_together_cached(segments: tuple[Needs, ...], model: SwitchModel, used: Use) -> list[Layout] | None:
+    is_small = sum(len(needs.tables) for needs in segments) <= _MOST_TABLES_PACKED_EXACTLY
+    return pack_together(segments, model, used, thorough=is_small)
 
 
 class Site:
@@ -195,6 +202,24 @@ class Room:
                 return Copy(switch, layout, evicts, late)
         return None
 
+    def repack(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> dict[str, Copy] | None:
+        """Packs a new copy together with those taken there, and returns them all by their segments' ids.
+
+        They then share their room, so this is done only if all evict the same and are loaded in one turn.
+        """
+        taken, model = self._taken[switch], self._site.model(switch)
+        all_needs = {segment_id: needs for segment_id, (_, needs) in taken.items()} | {
+            segment.id: segment.needs
+        }
+        for evicts, late in self._turns(switch, may_be_late=may_be_late, may_evict=True):
+            if any((copy.evicts, copy.late) != (evicts, late) for copy, _ in taken.values()):
+                continue
+            used = self._use(switch, evicts, with_taken=False)
+            if layouts := _pack_together_cached(tuple(all_needs.values()), model, used):
+                copies = (Copy(switch, layout, evicts, late) for layout in layouts)
+                return dict(zip(all_needs, copies, strict=True))
+        return None
+
     def renew(self, segment: ChainSegment, copy: Copy) -> Copy | None:
         """Returns a copy that never served, with the same layout, if that still fits."""
         model, own = self._site.model(copy.switch), copy.use(segment)
@@ -251,10 +276,11 @@ class Room:
     def _is_evicted_early(self, segment_id: str, switch: str) -> bool:
         return any(segment_id in copy.evicts for copy in self._early_copies(switch))
 
-    def _use(self, switch: str, evicts: frozenset[str]) -> Use:
+    def _use(self, switch: str, evicts: frozenset[str], *, with_taken: bool = True) -> Use:
         """Adds up everything that stays on a switch if these segments are evicted."""
         serving = self._site.serving_segments[switch]
         own = [part for segment_id, part in serving.items() if segment_id not in evicts]
-        own += [(copy.layout, needs) for copy, needs in self._taken[switch].values()]
+        if with_taken:
+            own += [(copy.layout, needs) for copy, needs in self._taken[switch].values()]
         others = self._site.occupancy.stages.get(switch, ())
         return sum_stage_use([others, stage_use(own)]) if own else others

@@ -35,6 +35,7 @@ _NOISE = 0.05
 _NOISE_PER_PENALTY = 200.0
 _MS_PER_SEGMENT = 0.15
 _MS_PER_TABLE_PACKED = 0.04
+_MS_PER_REPACKING = 10.0
 
 _Spot = tuple[int, str]
 """A segment's index, and a switch."""
@@ -55,13 +56,37 @@ class _Branch:
     discrepancies: int = 0
 
 
-def search_thoroughly(site: Site, view: View, prices: Prices, seed: int, effort: Effort) -> Placement | None:
-    """Returns the first placement found before the effort is spent."""
+@dataclass(slots=True)
+class _Packing:
+    """How a search packs, and whether a copy did not pack although its switch had enough of everything."""
+
+    is_joint: bool
+    has_failed: bool = False
+
+
+def search_thoroughly(
+    site: Site, view: View, prices: Prices, seed: int, effort: Effort, *, may_repack: bool = False
+) -> Placement | None:
+    """Returns the first placement found before the effort is spent.
+
+    If it `may_repack`, and some copy failed only by its layout, it searches again with as much effort, and
+    then packs each switch's new copies together.
+    """
+    allowed_ms, packing = effort.left_ms, _Packing(is_joint=False)
+    found = _search(site, view, prices, seed, effort, packing)
+    if found is None and may_repack and packing.has_failed:
+        return _search(site, view, prices, seed, Effort(allowed_ms, effort.whole), _Packing(is_joint=True))
+    return found
+
+
+def _search(
+    site: Site, view: View, prices: Prices, seed: int, effort: Effort, packing: _Packing
+) -> Placement | None:
     visit_prices = np.where(crowded_switches(site), _CROWDED, 0.0)
     if site.contest and entries_are_scarce(site.network, site.chain, site.contest.held):
         visit_prices += _CROWDED * site.network.vector(site.contest.switch_penalties)
     while not effort.is_spent:
-        found = _Search(site, view, prices, visit_prices, seed, effort).run()
+        found = _Search(site, view, prices, visit_prices, seed, effort, packing).run()
         if not isinstance(found, Faults):
             return found
         # Entries are known only once the backups are, so the search learns of a shortage by starting again.
@@ -72,8 +97,16 @@ def search_thoroughly(site: Site, view: View, prices: Prices, seed: int, effort:
 
 class _Search:
     def __init__(
-        self, site: Site, view: View, prices: Prices, visit_prices: Vector, seed: int, effort: Effort
+        self,
+        site: Site,
+        view: View,
+        prices: Prices,
+        visit_prices: Vector,
+        seed: int,
+        effort: Effort,
+        packing: _Packing,
     ) -> None:
+        self._packing = packing
         self._site = site
         self._view = view
         self._prices = prices
@@ -208,6 +241,10 @@ class _Search:
         as_owner = bool(self._segments[index].registers) and not copies[index]
         offers = list(self._offers(room, spot, has_copy=bool(copies[index]), as_owner=as_owner))
         children = [replace(branch, taken=(*branch.taken, (index, copy))) for copy in offers]
+        self._packing.has_failed |= not children
+        if not children and self._packing.is_joint:
+            children = self._repacked(branch, room, spot, may_be_late=bool(copies[index]))
+        has_room = bool(children)
         if as_owner and branch.paths:
             # The switch might still do for the standby.
             children.append(replace(branch, no_owner=branch.no_owner | {spot}))
@@ -216,10 +253,23 @@ class _Search:
         has_own_copies = self._site.serving_segments[switch] or any(
             c.switch == switch for _, c in branch.taken
         )
-        if not offers and not has_own_copies:
+        if not has_room and not has_own_copies:
             self._bias[index, self._network.index[switch]] = np.inf
         advised, *others = children
         return [advised, *(replace(other, discrepancies=branch.discrepancies + 1) for other in others)]
+
+    def _repacked(self, branch: _Branch, room: Room, spot: _Spot, *, may_be_late: bool) -> list[_Branch]:
+        """Returns the branch in which the switch's new copies make room for one more, if they can."""
+        index, switch = spot
+        self._effort.spend(_MS_PER_REPACKING)
+        repacked = room.repack(self._segments[index], switch, may_be_late=may_be_late)
+        if repacked is None:
+            return []
+        taken = []
+        for other, copy in branch.taken:
+            is_here = copy.switch == switch
+            taken.append((other, repacked.get(self._segments[other].id, copy) if is_here else copy))
+        return [replace(branch, taken=(*taken, (index, repacked[self._segments[index].id])))]
 
     def _offers(self, room: Room, spot: _Spot, *, has_copy: bool, as_owner: bool) -> Iterator[Copy]:
         """Yields the copy that is there already, or the new ones that fit: early or late, as is likelier."""
