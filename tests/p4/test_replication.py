@@ -108,6 +108,24 @@ def test_resubmit_is_refused_where_the_frame_that_arrived_is_lost():
         p4.load_program(replicating.document(unemitted))
 
 
+@pytest.mark.parametrize(
+    ("steps", "emitted"),
+    [
+        ((p4.Extract("label[0]"), p4.CopyHeader("label[1]", "label[0]")), samples.LABELS),
+        ((p4.Hash(B, Const(0), p4.Calculation("crc16", (A,)), Const(256)),), ()),
+        ((p4.ExtractNext("label"),), samples.LABELS[1:]),
+        ((p4.Extract("extra"), p4.ExtractNext("label")), (*samples.LABELS[:2], "extra", samples.LABELS[2])),
+        ((p4.Extract("extra"),), ("extra", "extra")),
+    ],
+    ids=["a copy", "a hash", "part of a stack", "amid a stack", "emitted twice"],
+)
+def test_no_packet_is_resubmitted_with_another_frame_than_it_came_with(steps, emitted):
+    parser = p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("h"), *steps))})
+    source = replace(samples.running(request(RESUBMIT)), parser=parser, deparser=("h", *emitted))
+    with pytest.raises(UnsupportedError, match="resubmit is not supported here"):
+        p4.load_program(replicating.document(source))
+
+
 def test_an_egress_clone_is_refused_where_a_varbit_is_copied():
     program = samples.program(
         [], [samples.step("out", request(CLONE), p4.CopyHeader("options_copy", "options"))]
@@ -132,4 +150,14 @@ def test_every_kind_of_copy_and_pass_is_what_simple_switch_makes(seed):
     entries = with_replicas(program, entries, packets, seed)
     expected = interpret(program, entries, packets, max_passes=3)
     assert len(expected) > len(packets)
+    assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)
+
+
+@needs_simple_switch
+@pytest.mark.parametrize("seed", [3, 10])
+def test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it(seed):
+    program = p4.load_program(source := replicating.everything(parser=replicating.steered_parser()))
+    entries, packets = draw(program, seed, count=24)
+    entries = with_replicas(program, entries, packets, seed)
+    expected = interpret(program, entries, packets, max_passes=4)
     assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)

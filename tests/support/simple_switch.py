@@ -75,7 +75,8 @@ def _replication_commands(entries: Entries) -> list[str]:
     """Each session gets a group of its own, as under P4Runtime. simple_switch cannot truncate a clone."""
     entities = {entity_in(name, row): None for name in FAN_OUT_TABLES for row in entries.of(name).rows}
     taken = {each.multicast_group_id for each in entities if isinstance(each, MulticastGroup)}
-    free_groups, nodes, commands = (n for n in count(1) if n not in taken), count(), []
+    # They are far from the numbers that drawn packets ask for, which may name a group that is not there.
+    free_groups, nodes, commands = (n for n in count(40_000) if n not in taken), count(), []
     for entity in entities:
         group = entity.multicast_group_id if isinstance(entity, MulticastGroup) else next(free_groups)
         commands.append(f"mc_mgrp_create {group}")

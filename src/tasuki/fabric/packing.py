@@ -75,7 +75,7 @@ def pack(
 def pack_together(
     segments: Sequence[Needs], model: SwitchModel, used: tuple[StageUse, ...], *, thorough: bool
 ) -> list[Layout] | None:
-    """Return a layout for each segment. One by one, the first may take the very stages that the last needs."""
+    """Return a layout for each segment. One by one, the first might take the stages that the last needs."""
     tables, arrays = [], []
     for number, needs in enumerate(segments):
         first = len(tables)

@@ -4,7 +4,8 @@ There is one envelope for each way to need another pass, so each holds only the 
 Only a packet that comes in by `PASS_PORT` is searched for one, and no host can send there.
 
 A recirculated or resubmitted packet is then parsed by the program's own parser. An egress clone is not: it
-keeps its headers as they were, so a second header lists which of them are in its frame.
+keeps its headers as they were, so a second header lists which of them are in its frame. An ingress clone
+that needs a pass of its own is parsed as if it had just come by its first port.
 """
 
 from collections import defaultdict
@@ -12,6 +13,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki.errors import UnsupportedError
+from tasuki.p4.access import writes
 from tasuki.p4.entries import Masked
 from tasuki.p4.expressions import Const, Expression, Field, Lookahead, op, valid
 from tasuki.p4.program import (
@@ -32,8 +34,9 @@ from tasuki.p4.program import (
     ParserState,
     ParserStep,
     Program,
+    Verify,
 )
-from tasuki.p4.replication.requests import Instance
+from tasuki.p4.replication.requests import FIRST_PORT, Instance
 from tasuki.p4.statements import Assign, SetInvalid, SetValid, Statement
 
 _WAY = "way"
@@ -120,7 +123,8 @@ class Envelopes:
             key = Lookahead(0, self._way_bits)
             states.append(ParserState(first, (), (key,), tuple(cases), default=entrances[-1]))
         again = _case(PASS_PORT, self._program.bits(INGRESS_PORT), first)
-        states.append(ParserState(_START, (), (INGRESS_PORT,), (again,), default=own.start))
+        noting = (Assign(FIRST_PORT, INGRESS_PORT),) if parses_clones_again(self._program) else ()
+        states.append(ParserState(_START, noting, (INGRESS_PORT,), (again,), default=own.start))
         states += [*self._listed_headers(), *own.states.values()]
         return Parser(_START, {state.name: self._noting_lengths(state) for state in states})
 
@@ -139,7 +143,7 @@ class Envelopes:
         return _padded(layout)
 
     def _opening(self, way: Way, name: str, fix_length: bool) -> ParserState:
-        """An egress clone's fields are unpacked only in ingress, after the switch has set its own."""
+        """A clone's fields are unpacked only in ingress, after the switch has set its own."""
         is_clone = way.instance is Instance.EGRESS_CLONE
         names = [str(self.ways.index(way)), *([_LISTING] if is_clone and self._framed else [])]
         steps: list[ParserStep] = [Extract(INCOMING_ENVELOPE + each) for each in names]
@@ -148,6 +152,9 @@ class Envelopes:
             steps.append(Assign(PACKET_LENGTH, op("-", PACKET_LENGTH, size_bytes)))
         if is_clone:
             return ParserState(name, tuple(steps), default=f"{_START}.has_0" if self._framed else None)
+        if way.instance is Instance.UNPARSED_CLONE:
+            steps.append(Assign(INGRESS_PORT, self.received(way)[FIRST_PORT]))
+            return ParserState(name, tuple(steps), default=self._program.parser.start)
         steps += [Assign(INGRESS_PORT, Const(0)), Assign(INSTANCE_TYPE, Const(way.instance.value))]
         steps += [Assign(field, source) for field, source in self.received(way).items()]
         return ParserState(name, tuple(steps), default=self._program.parser.start)
@@ -170,9 +177,17 @@ def envelope_bytes(program: Program) -> int:
     return sizes.pop(_LISTING, 0) + max(sizes.values(), default=0)
 
 
+def parses_clones_again(program: Program) -> bool:
+    """Say whether an ingress clone that is made on a later pass takes one more, to be parsed."""
+    own = program.headers.get(FIRST_PORT.header)
+    return own is not None and FIRST_PORT.name in own.fields
+
+
 def check_frame_can_be_rebuilt(program: Program) -> None:
     """Refuse to resubmit unless deparsing a packet that has only been parsed gives the frame as it came."""
     places = {name: place for place, name in enumerate(program.deparser)}
+    if len(places) < len(program.deparser):
+        raise UnsupportedError("resubmit is not supported here, since a header is emitted twice")
     # For each state, the latest place in the deparser of any header that is extracted on the way there.
     latest: defaultdict[str | None, int] = defaultdict(lambda: -2, {program.parser.start: -1})
     pending = [program.parser.start]
@@ -192,19 +207,26 @@ def _place_after(step: ParserStep, reached: int, places: dict[str, int], program
     match step:
         case Extract(header) if places.get(header, -1) > reached:
             return places[header]
-        case ExtractNext(stack) if places.get(program.stacks[stack][-1], -2) >= reached:
+        case ExtractNext(stack) if _is_emitted_from(reached, program.stacks[stack], places):
             return places[program.stacks[stack][-1]]
         case Extract(name) | ExtractNext(name):
             fault = f"the deparser does not emit {name} where the parser finds it"
         case Advance():
             fault = "the parser skips bytes"
-        case Assign(target) if target.header not in places:
+        case Verify():
             return reached
-        case Assign(Field(header=name)) | SetValid(name) | SetInvalid(name) if name in places:
-            fault = f"the parser changes {name}"
         case _:
-            return reached
+            changed = places.keys() & {field.header for field in writes(step, program)}
+            if not changed:
+                return reached
+            fault = f"the parser changes {min(changed)}"
     raise UnsupportedError(f"resubmit is not supported here, since {fault}")
+
+
+def _is_emitted_from(reached: int, elements: Sequence[str], places: dict[str, int]) -> bool:
+    """Say whether a stack is emitted whole and in order, and after all that has been extracted before it."""
+    own = [places.get(name, -1) for name in elements]
+    return own[0] >= 0 and own == sorted(own) and (own[0] > reached or own[-1] == reached)
 
 
 def _slot(position: int) -> str:
