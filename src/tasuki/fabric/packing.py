@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki.fabric.exact_packing import pack_exactly
-from tasuki.fabric.needs import Layout, Needs, StageUse
+from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.topology import SwitchModel
 
 _PASSES_PER_TRY = 4
@@ -76,7 +76,8 @@ def pack_together(
     segments: Sequence[Needs], model: SwitchModel, used: tuple[StageUse, ...], *, thorough: bool
 ) -> list[Layout] | None:
     """Return a layout for each segment. One by one, the first might take the stages that the last needs."""
-    tables, arrays = [], []
+    tables: list[TableNeed] = []
+    arrays: list[ArrayNeed] = []
     for number, needs in enumerate(segments):
         first = len(tables)
         for table in needs.tables:
