@@ -10,9 +10,15 @@ from tasuki import p4
 from tasuki.p4 import op
 from tasuki.split import ALL_PASSES, Split, split
 from tests.split.test_corners import program
-from tests.split.test_written_segments import NO_ENTRIES, ONE_STAGE, looping_over_options, on_engines
+from tests.split.test_written_segments import (
+    NO_ENTRIES,
+    ONE_STAGE,
+    looping_over_options,
+    on_engines,
+    with_parser,
+)
 from tests.support.chains import compile_at_random, differences
-from tests.support.programs.samples import SUM, A, frame
+from tests.support.programs.samples import SUM, A, frame, header
 from tests.support.simple_switch import interpret
 
 LOOPING = looping_over_options(1, 128)
@@ -57,3 +63,22 @@ def test_where_the_plain_split_does_not_fit_the_other_says_which_frames_it_takes
 def test_only_a_skip_that_can_exceed_2_kb_limits_the_frames(skipped_bits, is_limited):
     chain = compile_at_random(program(parsing=(p4.Advance(skipped_bits),)), Random(0), ALL_PASSES)
     assert (chain.frame_limit_bytes is not None) == is_limited
+
+
+def looping_over_varbits() -> p4.Program:
+    """Each round takes three steps, so 5,460 use up all that ParserTimeout allows."""
+    steps = p4.Extract("option"), p4.Extract("options", op("*", p4.Field("option", "length"), 8))
+    last = p4.Case((p4.Masked(0, 0xFF),), None)
+    state = p4.ParserState("option", steps, (p4.Field("option", "kind"),), (last,), "option")
+    before = p4.ParserState("before", (p4.SetInvalid("extra"),), default="option")
+    return with_parser(before, state, headers=[header("option", kind=8, length=8)])
+
+
+at_the_edge = pytest.mark.xfail(reason="A segment's opening states count towards ParserTimeout.", strict=True)
+
+
+@pytest.mark.parametrize("rounds", [4400, 5450, pytest.param(5460, marks=at_the_edge)])
+def test_the_plain_splits_notes_make_no_long_loop_time_out(rounds):
+    whole, packet = looping_over_varbits(), frame(rest=bytes([1, 0]) * (rounds - 1) + bytes(9))
+    chain = split_for(whole, mtu_bytes=16000)
+    assert on_engines(whole, chain, packet) == interpret(whole, NO_ENTRIES, [(1, packet)]) != []

@@ -22,7 +22,7 @@ from dataclasses import dataclass, field
 
 from tasuki.p4.entries import Call, Entry, Masked
 from tasuki.p4.expressions import VALID, Expression, Field, LastField, Lookahead
-from tasuki.p4.statements import Calculation, Statement
+from tasuki.p4.statements import Assign, Calculation, Statement
 
 DROP_PORT = 511
 PASS_PORT = DROP_PORT
@@ -30,6 +30,8 @@ PASS_PORT = DROP_PORT
 
 ADDED_PREFIX = "tasuki."
 """Begins the name of every header, state and node that the loader adds."""
+NOTED_LENGTHS = "tasuki_lengths"
+"""The metadata in which a segment's parser notes the lengths of varbits."""
 MULTICAST_GROUPS = f"{ADDED_PREFIX}multicast_groups"
 INGRESS_SESSIONS = f"{ADDED_PREFIX}ingress_clone_sessions"
 EGRESS_SESSIONS = f"{ADDED_PREFIX}egress_clone_sessions"
@@ -190,6 +192,12 @@ class ParserState:
     keys: tuple[SelectKey, ...] = ()
     cases: tuple[Case, ...] = ()
     default: str | None = None
+
+    @property
+    def counted_steps(self) -> int:
+        """What a visit adds towards ParserTimeout. The splitter's notes must not bring that nearer."""
+        notes = sum(isinstance(step, Assign) and step.target.header == NOTED_LENGTHS for step in self.steps)
+        return 1 + len(self.steps) - notes
 
 
 @dataclass(frozen=True, slots=True)

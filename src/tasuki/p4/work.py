@@ -108,7 +108,7 @@ def dearest_by(program: Program, *, states: Mapping[str, int], nodes: Mapping[st
 
 def may_time_out(program: Program, frame_bytes: int) -> bool:
     """Say whether a frame of up to this length might keep the parser going until ParserTimeout."""
-    steps = {name: 1 + len(state.steps) for name, state in program.parser.states.items()}
+    steps = {name: state.counted_steps for name, state in program.parser.states.items()}
     return sum(place.operations for place in _parser_work(program, steps, frame_bytes)) >= MAX_PARSER_STEPS
 
 
@@ -147,7 +147,7 @@ def _parser_work(program: Program, costs: Mapping[str, int], frame_bytes: int) -
 
 def _until_timeout(states: Iterable[ParserState], costs: Mapping[str, int]) -> int:
     """The timeout counts states and their steps, so the worst is to stay where steps are dearest."""
-    return max(costs[state.name] * MAX_PARSER_STEPS // (1 + len(state.steps)) for state in states)
+    return max(costs[state.name] * MAX_PARSER_STEPS // state.counted_steps for state in states)
 
 
 def _loop_work(

@@ -15,7 +15,7 @@ def parse(packet: Packet) -> int:
         while name is not None:
             state = parser.states[name]
             packet.states.append(name)
-            if (steps := steps + 1 + len(state.steps)) > MAX_PARSER_STEPS:
+            if (steps := steps + state.counted_steps) > MAX_PARSER_STEPS:
                 raise packet.parser_error("ParserTimeout")
             for step in state.steps:
                 run_step(packet, step)

@@ -4,9 +4,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.split.parsing.steps import PREFIX
 
-_NOTES = f"{PREFIX}lengths"
+_NOTES = p4.NOTED_LENGTHS
 PARSED_BYTES = p4.Field(_NOTES, "parsed_bytes")
 """The length on arrival, and what the parser has added to it by making headers valid or invalid."""
 _ASKED_BITS = p4.Field(_NOTES, "asked_bits")

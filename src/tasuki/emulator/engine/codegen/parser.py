@@ -38,7 +38,7 @@ class ParserCode:
         for state in parser.states.values():
             self._code.place(self._states[state.name])
             if counts_steps:
-                self._assign(self._steps, apply("+", self._steps, 1 + len(state.steps)))
+                self._assign(self._steps, apply("+", self._steps, state.counted_steps))
                 self._require(apply("<=", self._steps, MAX_PARSER_STEPS), "ParserTimeout")
             for step in state.steps:
                 self._step(step)
@@ -191,4 +191,4 @@ def _can_time_out(parser: p4.Parser) -> bool:
         graphlib.TopologicalSorter(following).prepare()
     except graphlib.CycleError:
         return True
-    return sum(1 + len(state.steps) for state in states) > MAX_PARSER_STEPS
+    return sum(state.counted_steps for state in states) > MAX_PARSER_STEPS
