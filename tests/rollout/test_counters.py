@@ -70,3 +70,11 @@ def test_a_cell_that_is_cleared_without_a_silent_copy_stays_clear(situation, is_
     idle = NodeReport("first", 2, pipeline=7, idle_counters={SEGMENT: hits(200)})
     accounts.absorb(situation.state, "s", idle, None, 0.0)
     assert after_a_restart(situation).counters == hits(0)
+
+
+def test_a_cell_that_is_forgotten_does_not_come_back_when_its_switch_restarts(situation):
+    situation = read(situation, 150)
+    situation = replace(situation, state=counters.set_counters(situation, "a", hits(20), {}, (COPY,)))
+    doomed = {"hits": {3}}
+    state = counters.forget_cells(situation, deployment="a", totals=doomed, copies={COPY: doomed})
+    assert after_a_restart(replace(situation, state=state)).counters == {"hits": {}}

@@ -217,6 +217,14 @@ class Entries:
             await self._wait(writes, live=0)
         return reading
 
+    async def read_each(self, deployment: Deployment, pick: Callable[[View], Found]) -> list[Found]:
+        """Look at the entries of each version that may serve, and return once what was seen is durable."""
+        async with self._opened(deployment) as writes:
+            found, revision = [pick(writes.view(release)) for release in writes.releases], writes.revision
+        if revision > writes.feeding.revision:
+            await self._wait(writes, live=0)
+        return found
+
     async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
         """Wait until a tenant's rate allows it to have read so many entries."""
         reader = deployment.tenant or deployment.id

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from tasuki.control.domain import Fleet
+from tasuki.control.gates import Gates
 from tasuki.errors import TasukiError
 from tasuki.forwarding import Page
 from tasuki.rollout import CellsRead, Generation, Situation, State, custody, owner_of, packet_counts
@@ -72,6 +73,10 @@ class Checkpoints:
         self._situation = situation
         self._change = change
         self._packets_when_read: dict[CopyId, int] = {}
+        self.reading = Gates()
+        """By deployment. Whoever reads its counts is inside, until they are added up or stored."""
+        self.setting = Gates()
+        """Whoever sets some is inside this one too, from before they are read. It is entered first."""
 
     async def keep_up(self) -> None:
         """Until cancelled, store the counters of each deployment that has had packets since the last time."""
@@ -144,6 +149,12 @@ class Checkpoints:
 
     async def take(self, copies: list[CopyId]) -> dict[CopyId, Arrays]:
         """Read and store these copies' counters. Returns those that it could."""
+        async with contextlib.AsyncExitStack() as gates:
+            for deployment in sorted({owner_of(copy.segment) for copy in copies}):
+                await gates.enter_async_context(self.reading.shared(deployment))
+            return await self._take(copies)
+
+    async def _take(self, copies: list[CopyId]) -> dict[CopyId, Arrays]:
         found = await asyncio.gather(*map(self._read, copies))
         read = {copy: arrays for copy, arrays in zip(copies, found, strict=True) if arrays is not None}
         try:

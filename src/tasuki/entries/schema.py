@@ -43,11 +43,12 @@ class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 @dataclass(frozen=True)
 class Schema:
-    """`defaults` are the default actions that the program itself gives."""
+    """`defaults` are the default actions that the program itself gives. `direct_counters` are by table."""
 
     tables: Mapping[str, TableSignature]
     profiles: Mapping[str, ActionProfile] = field(default_factory=dict)
     defaults: Mapping[str, PackedCall] = field(default_factory=dict)
+    direct_counters: Mapping[str, str] = field(default_factory=dict)
 
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
@@ -60,6 +61,7 @@ class Schema:
             {name: p4.signature_of(table, program) for name, table in tables.items()},
             {profile.name: profile for profile in profiles if tables.keys() >= set(profile.tables)},
             defaults,
+            {name: table.direct_counter for name, table in tables.items() if table.direct_counter},
         )
 
     @classmethod
@@ -69,7 +71,7 @@ class Schema:
 
     @cached_property
     def encoded(self) -> bytes:
-        return items.encode(Schema(self.tables, self.profiles, self.defaults))
+        return items.encode(replace(self))
 
     @cached_property
     def profile_by_table(self) -> Mapping[str, ActionProfile]:

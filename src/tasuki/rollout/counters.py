@@ -5,13 +5,16 @@ switch reports them, and they are in the switch's *tally*. While it is `counting
 and then into a *checkpoint*. When the pipeline goes, the higher of the two moves to the deployment's totals.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from dataclasses import replace
 from typing import NamedTuple
 
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Arrays, Cells, Checkpoint, Event, State, Tally, Totals
 from tasuki.rollout.totals import add_cells, add_to_totals, owner_of
+
+Doomed = Mapping[str, Set[int]]
+"""Some cells that are to be forgotten, by their counter."""
 
 
 class CopyId(NamedTuple):
@@ -91,6 +94,38 @@ def set_counters(
     present = {name: add_cells(part.get(name, {}) for part in held) for name in wanted}
     add_to_totals(state, deployment, counters=_differences(wanted, present))
     return state
+
+
+def forget_cells(
+    given: Situation, *, deployment: str, totals: Doomed, copies: Mapping[CopyId, Doomed]
+) -> State:
+    """Drop some cells from a deployment's totals, and from what is stored of its copies."""
+    state = given.draft().state
+    if totals and (earlier := state.totals.get(deployment)):
+        state.totals[deployment] = replace(earlier, counters=_without(earlier.counters, totals))
+    for copy, doomed in copies.items():
+        if not _is_loaded(state, copy):
+            continue
+        tally = state.tallies[copy.switch]
+        state.tallies[copy.switch] = replace(tally, counters=_purged(tally.counters, copy, doomed))
+        if checkpoint := state.checkpoints.get(copy.switch):
+            state.checkpoints[copy.switch] = Checkpoint(
+                _purged(checkpoint.counters, copy, doomed), _purged(checkpoint.overruled, copy, doomed)
+            )
+    return state
+
+
+def _purged(segments: Mapping[str, Arrays], copy: CopyId, doomed: Doomed) -> Mapping[str, Arrays]:
+    if copy.segment not in segments:
+        return segments
+    return {**segments, copy.segment: _without(segments[copy.segment], doomed)}
+
+
+def _without(arrays: Arrays, doomed: Doomed) -> Arrays:
+    kept = dict(arrays)
+    for name in arrays.keys() & doomed.keys():
+        kept[name] = {cell: arrays[name][cell] for cell in arrays[name].keys() - doomed[name]}
+    return kept
 
 
 def retire_pipeline(state: State, switch: str, now_s: float) -> None:

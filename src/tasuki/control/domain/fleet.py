@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping, Set
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -159,6 +159,14 @@ class Fleet:
     ) -> Counters:
         answer = await self._ask(node, externs.CountersQuery(segment, only))
         return msgspec.json.decode(answer, type=dict[str, dict[int, tuple[int, int]]])
+
+    async def offer_cells(self, node: str, segment: str, sweep: str) -> dict[str, list[int]]:
+        answer = await self._ask(node, externs.OfferOrder(segment, sweep))
+        return msgspec.json.decode(answer, type=dict[str, list[int]])
+
+    async def forget_cells(self, node: str, segment: str, sweep: str, cells: Mapping[str, Set[int]]) -> None:
+        listed = {counter: tuple(each) for counter, each in cells.items()}
+        await self._ask(node, externs.ForgetOrder(segment, sweep, listed))
 
     async def read_page(
         self, node: str, query: externs.RegisterQuery | externs.OwnerQuery

@@ -148,9 +148,10 @@ async def read_counts(
         await leader.checkpoints.take(
             [c for c in _copies(leader.state, deployment) if is_overruled(leader.state, c)]
         )
-        before = leader.situation()
-        copies = _copies(before.state, deployment)
-        read = await asyncio.gather(*(_read_copy(leader, before, copy, only) for copy in copies))
+        async with leader.checkpoints.reading.shared(deployment.id):
+            before = leader.situation()
+            copies = _copies(before.state, deployment)
+            read = await asyncio.gather(*(_read_copy(leader, before, copy, only) for copy in copies))
         if _copies(leader.state, deployment) == copies:
             break
     else:
@@ -405,11 +406,12 @@ def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill
 
 async def clear_arrays(leader: Leader, deployment: Deployment, *, request: str = "") -> None:
     """Set every counter and register to 0. Both would otherwise last through an edit."""
-    counts = await wait_for_counts(leader, deployment)
-    counts.require_whole()
-    await write_counters(
-        leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays], request=request
-    )
+    async with leader.checkpoints.setting.shared(deployment.id):
+        counts = await wait_for_counts(leader, deployment)
+        counts.require_whole()
+        await write_counters(
+            leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays], request=request
+        )
     for name in _registers_of(leader.state, deployment):
         await write_register(leader, deployment, name, [RegisterWrite(name, None)], request=request)
 

@@ -150,7 +150,11 @@ async def _write_once(
             batch = await _edit_program(switch, request, updates, batch)
         await _check_before(switch, batch)
         batch.stop_if_atomic()
-    async with switch.controllers.cells_turn if batch.gives_cells_values else contextlib.nullcontext():
+    async with contextlib.AsyncExitStack() as turns:
+        if batch.gives_cells_values:
+            await turns.enter_async_context(switch.controllers.cells_turn)
+        if any(plan.counter for plan in batch.plans.values()):
+            await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
         await _carry_out(switch, batch, repeatable, earlier, needs_an_edit=needs_an_edit)
     return batch
 

@@ -55,7 +55,8 @@ class Reader:
         self.switch, self.pipeline = switch, pipeline
         self.pace = Pace()
         self._version = version
-        self._counts: cells.Arrays | None = None
+        self._counts: dict[str, Mapping[int, tuple[int, int]]] = {}
+        self._counters_asked: set[str] = set()
         self._view: FixedView | None = None
 
     def close(self) -> None:
@@ -80,11 +81,17 @@ class Reader:
         return self._view
 
     async def count(self, counter: str, cell: int) -> tuple[int, int]:
-        if self._counts is None:
-            counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment)
+        """Read a counter's first cell alone, since it may be the only one, and then all the rest at once."""
+        if (found := self._counts.get(counter)) is None:
+            is_first = counter not in self._counters_asked
+            self._counters_asked.add(counter)
+            wanted = cells.CounterWrite(counter, [cell] if is_first else None)
+            counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment, of=[wanted])
             counts.require_whole()
-            self._counts = counts.arrays
-        return self._counts.get(counter, {}).get(cell, (0, 0))
+            found = counts.arrays.get(counter, {})
+            if not is_first:
+                self._counts[counter] = found
+        return found.get(cell, (0, 0))
 
 
 # Table entries and their direct counters

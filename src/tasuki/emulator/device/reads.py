@@ -54,7 +54,7 @@ async def answer(device: Device, query: Query) -> bytes:
     match query:
         case externs.InventoryQuery():
             return msgspec.json.encode(await device.inventory())
-        case externs.CountersQuery():
+        case externs.CountersQuery() | externs.OfferOrder() | externs.ForgetOrder():
             return await _counters(device, query)
         case externs.RegisterQuery() | externs.OwnerQuery():
             return externs.pack(_next_page(device, query))
@@ -86,12 +86,25 @@ async def answer(device: Device, query: Query) -> bytes:
             return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
 
 
-async def _counters(device: Device, query: externs.CountersQuery) -> bytes:
+async def _counters(
+    device: Device, query: externs.CountersQuery | externs.OfferOrder | externs.ForgetOrder
+) -> bytes:
     """One may take half a second, so each round of the event loop answers one at most."""
     async with device.counters_turn:
         await asyncio.sleep(0)
-        running, only = device.tables.segment(query.segment).engine, query.only
-        return msgspec.json.encode(running.counters() if only is None else running.some_counters(only))
+        running = device.tables.segment(query.segment).engine
+        match query:
+            case externs.CountersQuery(_, only):
+                return msgspec.json.encode(
+                    running.counters() if only is None else running.some_counters(only)
+                )
+            case externs.OfferOrder(segment, sweep):
+                return msgspec.json.encode(
+                    {} if device.is_reported_idle(segment) else running.offer_cells(sweep)
+                )
+            case externs.ForgetOrder(_, sweep, cells):
+                running.forget_cells(sweep, cells)
+                return b""
 
 
 def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:

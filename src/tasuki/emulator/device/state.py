@@ -110,6 +110,10 @@ class Device:
         with self.node.exclusive():
             return self._report()
 
+    def is_reported_idle(self, segment: str) -> bool:
+        """Say whether each report repeats a segment's counts."""
+        return segment in self._idle_counters
+
     def _report(self) -> NodeReport:
         running = self.node.open_segments()
         self._idle_counters = {

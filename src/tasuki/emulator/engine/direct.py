@@ -72,6 +72,11 @@ class RowCounters:
         if (slot := self._slots_by_cell().get(cell)) is not None:
             _add(counts, cell, *self._words[2 * slot : 2 * slot + 2])
 
+    def forget(self, cell: int) -> None:
+        self._of_freed_slots.pop(cell, None)
+        if (slot := self._slots_by_cell().get(cell)) is not None:
+            self._words[2 * slot] = self._words[2 * slot + 1] = 0
+
     def _slots_by_cell(self) -> dict[int, int]:
         if self._slots is None:
             self._slots = {each: slot for slot, each in enumerate(self._cells)}
@@ -81,12 +86,15 @@ class RowCounters:
 class DirectCounter:
     """Has a cell for each `row_id`, whichever replicas hold it.
 
-    Of a replica that is gone it keeps only the cells that have counted.
+    Of a replica that is gone it keeps only the cells that have counted. The leader has it forget those of
+    rows that are gone, in two steps (see `control/forgetting.py`).
     """
 
     def __init__(self) -> None:
         self._shares: list[tuple[weakref.ref[object], RowCounters]] = []
         self._of_earlier_replicas: Counts = {}
+        self._sweep = ""
+        self._offered: Counts = {}
 
     def add_replica(self, holder: object, rows: RowCounters) -> None:
         """`rows` may count for as long as `holder` exists."""
@@ -98,7 +106,24 @@ class DirectCounter:
                 earlier_rows.add_to(self._of_earlier_replicas)
         self._shares = kept
 
+    def offer(self, sweep: str) -> list[int]:
+        """List the cells that have counted, for a sweep to choose from."""
+        self._sweep, self._offered = sweep, self.nonzero()
+        return list(self._offered)
+
+    def forget(self, sweep: str, cells: Iterable[int]) -> None:
+        """Clear those of some offered cells that have neither been read nor counted since."""
+        offered = self._offered if sweep == self._sweep else {}
+        for cell in offered.keys() & cells:
+            then = offered[cell]
+            if self.nonzero_among([cell]).get(cell) == then:
+                self._of_earlier_replicas.pop(cell, None)
+                for _, rows in self._shares:
+                    rows.forget(cell)
+        offered.clear()
+
     def nonzero(self) -> Counts:
+        self._offered = {}
         counts = dict(self._of_earlier_replicas)
         for _, rows in self._shares:
             rows.add_to(counts)
@@ -107,6 +132,7 @@ class DirectCounter:
     def nonzero_among(self, cells: Iterable[int]) -> Counts:
         counts: Counts = {}
         for cell in cells:
+            self._offered.pop(cell, None)
             _add(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
             for _, rows in self._shares:
                 rows.add_cell_to(counts, cell)

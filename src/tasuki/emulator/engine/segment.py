@@ -199,6 +199,13 @@ class RunningSegment:
             found[name] = arrays[name].nonzero() if cells is None else arrays[name].nonzero_among(cells)
         return found
 
+    def offer_cells(self, sweep: str) -> dict[str, list[int]]:
+        return {name: counter.offer(sweep) for name, counter in self._direct.items() if not is_added(name)}
+
+    def forget_cells(self, sweep: str, cells: Mapping[str, Iterable[int]]) -> None:
+        for name in cells.keys() & self._direct.keys():
+            self._direct[name].forget(sweep, cells[name])
+
     def _buffer(self, region: Region, replica: Replica, cells: Mapping[str, Cells]) -> mmap:
         match region.kind:
             case "values":

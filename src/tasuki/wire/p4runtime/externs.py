@@ -116,6 +116,21 @@ class CountersQuery(_Query, frozen=True):
     only: Mapping[str, tuple[int, ...] | None] | None = None
 
 
+class OfferOrder(_Query, frozen=True):
+    """Answered with the cells of each direct counter that have counted, for a `sweep` to choose from."""
+
+    segment: str
+    sweep: str
+
+
+class ForgetOrder(_Query, frozen=True):
+    """Has a segment drop those of some cells that it has offered to this sweep, and nobody has read since."""
+
+    segment: str
+    sweep: str
+    cells: Mapping[str, tuple[int, ...]]
+
+
 class RegisterQuery(_Query, frozen=True):
     """Answered with the `NextPage` from `start` on, by any switch that holds a register."""
 
@@ -225,7 +240,16 @@ class RecableOrder(_Query, frozen=True):
     added: Mapping[str, NodeAddresses]
 
 
-Order = RecableOrder | FillOrder | RestoreOrder | SampleOrder | PacketOutOrder | PacketInOrder
+Order = (
+    OfferOrder
+    | ForgetOrder
+    | RecableOrder
+    | FillOrder
+    | RestoreOrder
+    | SampleOrder
+    | PacketOutOrder
+    | PacketInOrder
+)
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
 Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | DigestQuery | Order

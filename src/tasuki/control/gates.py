@@ -1,0 +1,41 @@
+"""Lets many pieces of work go on side by side, or one alone."""
+
+import asyncio
+import contextlib
+import weakref
+from collections.abc import AsyncIterator
+
+
+class _Gate:
+    def __init__(self) -> None:
+        self.entrance = asyncio.Lock()
+        self.inside = 0
+        self.has_emptied = asyncio.Event()
+
+
+class Gates:
+    """A gate for each name. Those who come wait behind one that wants it alone, so none may enter twice."""
+
+    def __init__(self) -> None:
+        self._gates: weakref.WeakValueDictionary[str, _Gate] = weakref.WeakValueDictionary()
+
+    @contextlib.asynccontextmanager
+    async def shared(self, name: str) -> AsyncIterator[None]:
+        gate = self._gates.setdefault(name, _Gate())
+        async with gate.entrance:
+            gate.inside += 1
+        try:
+            yield
+        finally:
+            gate.inside -= 1
+            if not gate.inside:
+                gate.has_emptied.set()
+
+    @contextlib.asynccontextmanager
+    async def alone(self, name: str) -> AsyncIterator[None]:
+        gate = self._gates.setdefault(name, _Gate())
+        async with gate.entrance:
+            if gate.inside:
+                gate.has_emptied.clear()
+                await gate.has_emptied.wait()
+            yield
