@@ -55,7 +55,7 @@ class Version:
     tables: dict[str, Table]
 
     def capacity(self, table: str) -> int:
-        sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: bool(self.shape.clones)}
+        sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
         return sizes.get(table, self.shape.rules_size)
 
     def has_the_rows_of(self, other: "Version", table: str) -> bool:
@@ -74,6 +74,8 @@ class Version:
             if not self.can_hold(latest, name, rows):
                 return None
             tables[name] = dict(rows if latest.capacity(name) else self.file[name])
+        if self.shape.clones and not latest.shape.clones:
+            tables[SESSIONS] = self.file[SESSIONS] | latest.tables[SESSIONS]
         return replace(self, tables=tables)
 
     def route_for(self, key: int) -> int:

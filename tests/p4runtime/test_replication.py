@@ -30,13 +30,17 @@ def session(number: int, *instances: int) -> Entry:
 
 
 def deploy(new_switch, entries: dict):
+    return new_switch(**copying(entries))
+
+
+def copying(entries: dict) -> dict:
     """`a` is a group. `b` asks for a clone in ingress (1) or in egress (2). Each copy shows what it is."""
     ingress = [Assign(p4.EGRESS_SPEC, Const(2)), Assign(GROUP, A), Assign(SESSION, Const(1))]
     ingress.append(p4.If(op("==", B, 1), (request(CLONE),)))
     egress = [Assign(OUT, op("|", op("<<", p4.INSTANCE_TYPE, 8), RID))]
     egress.append(p4.If(op("and", op("==", B, 2), op("==", p4.INSTANCE_TYPE, 0)), (request(CLONE),)))
     program = json.loads(replicating.document(replicating.simple_program(ingress, egress)))
-    return new_switch(program=program, entries=entries, p4info=None, cpu_port=None)
+    return {"program": program, "entries": entries, "p4info": None, "cpu_port": None}
 
 
 def copies(switch, count: int, **fields: int) -> set[tuple[int, int]]:
@@ -63,6 +67,24 @@ def test_groups_and_sessions_are_written_read_and_met(new_switch):
     assert controller.read(group(7)) == []
     faulty = (INSERT, session(1)), (MODIFY, group(7)), (INSERT, group(8, 1, 1)), (INSERT, group(0))
     assert controller.write(*faulty) == ["ALREADY_EXISTS", "NOT_FOUND", *["INVALID_ARGUMENT"] * 2]
+
+
+def test_groups_and_sessions_are_kept_for_a_later_program_that_uses_them(new_switch):
+    def file(number: int) -> dict:
+        replica = {"egress_port": 2, "instance": number}
+        return {"multicast_group_entries": [{"multicast_group_id": number, "replicas": [replica]}]}
+
+    switch = new_switch(entries=file(4))
+    controller = switch.primary()
+    assert controller.write((INSERT, group(7, 1, 2)), (INSERT, session(1, 3))) == ["OK"] * 2
+    assert controller.write((INSERT, group(4)), (DELETE, group(8))) == ["ALREADY_EXISTS", "NOT_FOUND"]
+    for _ in range(2):
+        switch.deploy(keep_entries=True)
+        assert controller.read(group(7), session(0)) == [group(7, 1, 2), session(1, 3)]
+        switch.deploy(**copying(file(5)), keep_entries=True)
+        assert copies(switch, 2, a=7) == {(5, 1), (5, 2)}
+        assert copies(switch, 1, a=4) | copies(switch, 1, a=5) == {(5, 4), (5, 5)}
+        assert copies(switch, 2, b=1) | copies(switch, 2, b=2) == {(0, 0), (1, 3), (2, 3)}
 
 
 @pytest.mark.parametrize(

@@ -31,6 +31,8 @@ from tasuki.p4 import (
     presets_in_bank,
     read_settings,
     signature_of,
+    unused_rows,
+    unused_tables,
 )
 from tasuki.p4.presets import write_presets
 from tasuki.p4runtime.pipeline import load_pipeline
@@ -43,6 +45,7 @@ from tasuki.split import (
     segment_entries,
     split,
     split_with_what_fits,
+    tables_left_out,
     with_omissions,
 )
 from tasuki.writes import Kept
@@ -92,7 +95,7 @@ def compile_version(
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
         program = load_program(request.program, request.entries, without=without)
-        entries = load_entries(request.entries, program)
+        entries = _load_entries(request, program, without)
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
@@ -138,7 +141,9 @@ def compile_version(
     )
     chain = Chain.with_segments(request.name, request.service, result, segments)
     programs, stored = [segment.program for segment in result.segments], msgspec.msgpack.encode(result)
-    catalog = Catalog.of(program, Schema.of(program, load_profiles(request.program)), entries).encode()
+    catalog = Catalog.of(
+        program, _schema(request, program, tables_left_out(result.warnings)), entries
+    ).encode()
     build = Build(
         chain,
         source,
@@ -159,16 +164,25 @@ def catalog_of(name: str, body: bytes) -> bytes:
     """Work out the catalog of a version that was compiled before builds had one."""
     request = read_request(name, body)
     program = load_program(request.program, request.entries)
-    schema = Schema.of(program, load_profiles(request.program))
-    return Catalog.of(program, schema, load_entries(request.entries, program)).encode()
+    return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
 
 
 def schema_of(request: Request) -> Schema | None:
     """Return what could be written to a request's program, or None if that is to be refused anyway."""
     try:
-        return Schema.of(load_program(request.program, request.entries), load_profiles(request.program))
+        return _schema(request, load_program(request.program, request.entries))
     except UnsupportedError:
         return None
+
+
+def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
+    return Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+
+
+def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:
+    entries = load_entries(request.entries, program)
+    unused = unused_rows(request.entries, unused_tables({*program.tables(), *left_out}))
+    return replace(entries, tables={**entries.tables, **unused})
 
 
 def _split(

@@ -262,7 +262,8 @@ class Entries:
         If it may do without those that a build has `left_out`, that stays so: no first session is written.
         """
         async with self._opened(deployment) as writes:
-            has_them_now = any(space.name in left_out for space in writes.schema.session_spaces)
+            now, coming = ({space.name for space in each.session_spaces} for each in (writes.schema, schema))
+            has_them_now = bool(now & left_out) or (bool(now) and coming <= left_out)
             if has_them_now and not writes.has_sessions:
                 writes.refuse_sessions()
             return _clones_to_keep(writes, schema)

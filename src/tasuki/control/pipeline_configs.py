@@ -17,7 +17,7 @@ from google.protobuf.message import DecodeError
 from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.p4 import FAN_OUT_TABLES, Settings, load_externs, load_profiles, load_program, read_settings
+from tasuki.p4 import Settings, load_externs, load_profiles, load_program, read_settings
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
@@ -37,10 +37,9 @@ class Config:
 def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Config:
     request = read_request(name, body)
     program = load_program(request.program, request.entries, without=left_out)
-    schema = Schema.of(program, load_profiles(request.program))
+    schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
     externs, settings = load_externs(request.program), read_settings(request.entries)
     pipeline = load_pipeline(program, schema, request.p4info, externs, settings)
-    pipeline = replace(pipeline, has_clones_left_out=any(name in FAN_OUT_TABLES for name in left_out))
     objects_bytes = _BYTES_FOR_EACH_PICKLED * len(pickle.dumps(replace(pipeline, p4info=b"")))
     return Config(pipeline, request.cookie, len(pipeline.p4info) + objects_bytes)
 

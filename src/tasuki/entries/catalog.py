@@ -39,6 +39,11 @@ class Catalog:
             size_bytes += sum(map(len, rows)) + sum(map(len, rows.values()))
             if size_bytes > MOST_BYTES:  # A const entry gives its action's number, and an item its name.
                 raise InputError(f"A deployment's entries may take {MOST_BYTES >> 20} MiB.")
+        for name in schema.unused:
+            for order, row in enumerate(entries.of(name).rows):
+                base.setdefault(Space(Kind.ROW, name), {})[items.row_key(row.match, 0)] = _value(
+                    order, row.calls
+                )
         return cls(schema, base)
 
     def encode(self) -> bytes:

@@ -112,7 +112,19 @@ def carry_over(old: Catalog, contents: Contents, schema: Schema) -> Generator[No
             elif not _is_const(rows, origin):
                 yield from _carry_space(rows, old, contents, schema, carried)
     _carry_sessions(old, contents, schema, carried)
+    for name in origin.unused:
+        if name not in schema.unused:
+            _carry_into_use(Space(Kind.ROW, name), contents, carried)
     return carried
+
+
+def _carry_into_use(unused: Space, contents: Contents, carried: CarryOver) -> None:
+    """Have the file fill a program's first table of groups or sessions, and put the present ones on top."""
+    for space in SESSION_SPACES if unused in SESSION_SPACES else [unused]:
+        carried.tables.pop(space.name, None)
+        carried.base.pop(space, None)
+        carried.cut_off.add(space)
+        carried.rewritten[space] = dict(contents.spaces[unused])
 
 
 def _carry_space(

@@ -43,12 +43,16 @@ class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 @dataclass(frozen=True)
 class Schema:
-    """`defaults` are the default actions that the program itself gives. `direct_counters` are by table."""
+    """`defaults` are the default actions that the program itself gives. `direct_counters` are by table.
+
+    The `unused` tables are not the program's. They hold the groups and sessions that it cannot ask for.
+    """
 
     tables: Mapping[str, TableSignature]
     profiles: Mapping[str, ActionProfile] = field(default_factory=dict)
     defaults: Mapping[str, PackedCall] = field(default_factory=dict)
     direct_counters: Mapping[str, str] = field(default_factory=dict)
+    unused: tuple[str, ...] = ()
 
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
@@ -63,6 +67,11 @@ class Schema:
             defaults,
             {name: table.direct_counter for name, table in tables.items() if table.direct_counter},
         )
+
+    def with_unused_tables(self, left_out: Iterable[str] = ()) -> "Schema":
+        """Make room for any group and session, but none for clones that the program has `left_out`."""
+        unused = p4.unused_tables({*self.tables, *left_out})
+        return replace(self, tables={**self.tables, **unused}, unused=tuple(unused))
 
     @classmethod
     @lru_cache(maxsize=16)
@@ -79,7 +88,7 @@ class Schema:
 
     @cached_property
     def session_spaces(self) -> tuple[Space, ...]:
-        """One for each pipeline that clones."""
+        """One for each pipeline that clones, or else the unused one."""
         return tuple(space for space in SESSION_SPACES if space.name in self.tables)
 
     def without_sessions(self) -> "Schema":

@@ -122,6 +122,7 @@ from tasuki.p4.replication.envelopes import envelope_bytes, parses_clones_again
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
 from tasuki.p4.replication.rewriting import SESSION_TRUNCATION
 from tasuki.p4.replication.stash import WHOLE_ENVELOPES
+from tasuki.p4.replication.unused import unused_rows, unused_tables
 from tasuki.p4.replication.usage import state_steered_by
 from tasuki.p4.runtime import (
     RowReader,
@@ -338,6 +339,8 @@ __all__ = [
     "state_steered_by",
     "statements_in",
     "stored",
+    "unused_rows",
+    "unused_tables",
     "valid",
     "walk",
     "writes",

@@ -88,7 +88,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
 
 
 def _replication_rows(file: _File, program: Program) -> Iterator[WrittenRow]:
-    """Yield groups and sessions as rows. One that the program cannot ask for would never be used."""
+    """Yield groups and sessions as rows. Those that the program cannot ask for are its `unused_rows`."""
     tables = program.tables()
     entities: list[MulticastGroup | CloneSession] = [
         *file.multicast_group_entries,

@@ -137,8 +137,7 @@ class Pipeline:
     packet_in: ControllerHeader
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
-    """The names of those that the program has, which hold its groups and sessions."""
-    has_clones_left_out: bool = False
+    """The names of those that hold its groups and sessions, whether or not it uses them."""
 
 
 def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:

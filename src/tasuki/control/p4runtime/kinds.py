@@ -292,10 +292,8 @@ def _one_or_all(kind: Kind, like: Member | Group, view: View) -> Iterable[Entity
 
 
 def _plan_replicas(pipeline: Pipeline, verb: Verb, message: p4r.PacketReplicationEngineEntry) -> Plan:
-    """One that the program cannot ask for has no row, and so nothing is done."""
     rows = replication.read_rows(message, pipeline.fan_out_tables)
-    is_a_session = message.HasField("clone_session_entry")
-    if is_a_session and not rows and pipeline.has_clones_left_out and verb is not Verb.DELETE:
+    if not rows and verb is not Verb.DELETE:
         why = "The program's clones did not fit and are left out, so a session would do nothing."
         raise GRPCError(Status.FAILED_PRECONDITION, why)
     updates = (Update(verb, row) for row in rows)

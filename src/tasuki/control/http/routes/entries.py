@@ -86,8 +86,9 @@ async def list_entries(
         tables = view.schema.tables
         if table is not None and table not in tables:
             raise NotFoundError(f"In {name} {unknown('table', table, tables)}")
+        used = tables.keys() - view.schema.unused
         spaces, shown_with_their_rows = [], {each.rates_table for each in tables.values()}
-        for each in sorted(tables.keys() - shown_with_their_rows) if table is None else [table]:
+        for each in sorted(used - shown_with_their_rows) if table is None else [table]:
             spaces.append(Space(Kind.DEFAULT, each))
             if not tables[each].has_const_entries:
                 spaces.append(Space(Kind.ROW, each))
