@@ -5,9 +5,10 @@
 **Cause.** The count was worked out again from the latest version.
 
 **Fix.** It is stored in the edit's receipt. If writes raced the edit, the receipt is corrected before the answer. A leader that dies
-between those two commits leaves a count without the racing writes.
+between those two commits leaves a count without the racing writes, so a repeat counts again while the log's head still knows them.
 
-**Test.** `tests/control/test_submitting.py`, `test_a_repeated_edit_says_again_how_many_writes_it_discarded`.
+**Test.** `tests/control/test_submitting.py`, `test_a_repeated_edit_says_again_how_many_writes_it_discarded` and
+`test_a_repeat_counts_the_racing_writes_that_a_leader_died_before_noting`.
 
 **Cost.** One more commit for a keyed edit that discards racing writes.
 

@@ -26,7 +26,7 @@ def planned(present: dict, wanted: dict, rows: list[dict] | None = None) -> list
     """The subjects that `plan` lists. The present version has been written to if it has `rows`."""
     client = SimpleNamespace(
         versions=lambda _: [SimpleNamespace(number=1, writes=len(rows or ()))],
-        document=lambda *_: json.dumps(present).encode(),
+        document=lambda *_, **__: json.dumps(present).encode(),
         entries=lambda _: SimpleNamespace(table_entries=rows),
     )
     return [change.subject for change in changes_from_live(client, "app", json.dumps(wanted).encode())]
@@ -64,3 +64,10 @@ def test_presets_beside_keep_entries_are_a_change_and_its_rows_are_not():
 def test_a_row_whose_group_is_empty_is_listed_as_replaced():
     row = {"table": "rules", "match": {"a": [1, 1]}, "priority": 1, "actions": []}
     assert planned(with_program(RULES), with_program(RULES), [row]) == ["entries of rules"]
+
+
+def test_another_fan_out_or_p4info_is_a_change():
+    row = {"from": 1, "to": 2, "pps": 10, "packet_bytes": 100}
+    present = with_program(RULES) | {"demand": [row]}
+    assert planned(present, present | {"demand": [row | {"fan_out": 2}]}) == ["demand 1 → 2"]
+    assert planned(present, present | {"p4info": 'pkg_info { arch: "v1model" }'}) == ["P4Info"]

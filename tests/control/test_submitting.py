@@ -18,11 +18,12 @@ from tasuki.control.leader import Leader
 from tasuki.control.p4runtime import notifying
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
+from tasuki.digests import digest
 from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import CompileJob, State
+from tasuki.rollout import CompileJob, State, intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
 from tasuki.writes import Write, compact
@@ -370,3 +371,37 @@ async def test_the_rates_of_rows_that_a_kept_version_does_not_take_use_no_room(a
     entries = {"table_entries": [rated(address) for address in range(size)]}
     await app.put(externs.KEYS | {"entries": entries, "keep_entries": True})
     assert (await app.write(insert=[rated(size)])).status_code == 200
+
+
+async def test_a_repeat_counts_the_racing_writes_that_a_leader_died_before_noting(app):
+    await app.put(PLAIN.keys())
+    editing = await app.begin(app.put(NO_OLD_RULE.keys(), key="k"))
+    await app.write(insert=[route(2)])
+    app.go_on()
+    first = (await editing).json()
+    await app.leader.change(lambda now: intent.note_discarded_writes(now, "app", "k", 0))
+    assert first["discarded_writes"] == 1
+    assert (await app.put(NO_OLD_RULE.keys(), key="k")).json() == first
+
+
+async def test_a_version_that_has_kept_settings_is_read_as_it_was_submitted(app):
+    await app.put(externs.KEYS | {"entries": special_kinds(3)})
+    keeping = externs.KEYS | {"keep_entries": True}
+    await app.put(keeping)
+    for _ in range(2):
+        await app.leader.blobs.sweep(lambda: app.leader.state)
+    assert (await app.http.get(f"{PATH}/versions/2")).content == document(100, **keeping)
+    assert (await app.http.get(f"{PATH}/versions")).json()[1]["digest"] == digest(document(100, **keeping))
+    whole = (await app.http.get(f"{PATH}/versions/2?with_kept_settings=true")).json()
+    assert whole["entries"]["value_set_entries"]
+
+
+@pytest.mark.xfail(
+    reason="A delete drops the bits that the mask hides, and the stored key has them.", strict=True
+)
+async def test_a_row_that_an_earlier_release_stored_with_hidden_bits_can_be_deleted(app):
+    await app.put(Shape(route_mask=0x0F).keys())
+    stored = TableEntry("routes", (p4.Masked(0x34, 0xFF),), calls=(p4.Call("route", (7,)),))
+    await app.leader.entries.write("app", [Update(Verb.INSERT, stored)], Write(()))
+    (row,) = await app.rows()
+    assert (await app.write(delete=[row])).status_code == 200

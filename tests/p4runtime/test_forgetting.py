@@ -5,6 +5,7 @@ import json
 from finsy.proto import p4r
 
 from tasuki.control.forgetting import SPARE_CELLS
+from tests.support.cluster import RACKS
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, PROGRAM, action, document, exact, frame
 from tests.support.waiting import eventually
 
@@ -35,10 +36,12 @@ def test_switches_and_the_store_forget_what_deleted_rows_have_counted(new_switch
     switch = new_switch(program=roomy_program())
     controller = switch.primary()
     controller.write(*((INSERT, exact("hosts", key, FORWARD)) for key in (1, 2, *MANY)))
+    address, port = switch.rig.client.endpoint(RACKS[0]).vxlan.split(":")
+    vxlan = b"\x08\0\0\0" + switch.vni.to_bytes(3) + b"\0"
     keys = [1, 2, 2, *MANY, MANY[0]]
     for burst in (keys[start : start + 50] for start in range(0, len(keys), 50)):
         for key in burst:
-            switch.send(frame(key))
+            switch.host.sendto(vxlan + frame(key), (address, int(port)))
         for _ in burst:
             switch.delivered()
     controller.write((MODIFY, count_of(2, packet_count=1)), (MODIFY, count_of(MANY[0], packet_count=1)))

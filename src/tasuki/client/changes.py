@@ -48,7 +48,7 @@ def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
         latest = client.versions(name)[-1]
     except NotFoundError:
         return []
-    present = msgspec.json.decode(client.document(name, latest.number))
+    present = msgspec.json.decode(client.document(name, latest.number, with_kept_settings=True))
     if wanted.get("keep_entries"):
         return changes(present, wanted, keeps_entries=True)
     if not (latest.writes or present.get("keep_entries")):
@@ -92,6 +92,7 @@ def changes(
         settings[1] = settings[0].overridden_by(settings[1])
     return [
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
+        *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
         *_of_entries(before, after),
         *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
@@ -217,7 +218,7 @@ def _of_services(old: Service, new: Service) -> Iterator[Change]:
     ports = ({port.port: port for port in service.ports} for service in (old, new))
     yield from _compare(next(ports), next(ports), "port", _values_of("endpoint", "vni", "deliver_to"))
     demands = ({f"{row.from_port} → {row.to_port}": row for row in service.demand} for service in (old, new))
-    yield from _compare(next(demands), next(demands), "demand", _values_of("pps", "packet_bytes"))
+    yield from _compare(next(demands), next(demands), "demand", _values_of("pps", "packet_bytes", "fan_out"))
     settings = [field.name for field in fields(Service) if field.name not in ("ports", "demand")]
     for difference in _values_of(*settings)(old, new):
         yield Change("~", difference)

@@ -91,10 +91,11 @@ class Client:
             return None
         return latest if not latest.writes or msgspec.json.decode(body).get("keep_entries") else None
 
-    def document(self, name: str, version: int) -> bytes:
+    def document(self, name: str, version: int, *, with_kept_settings: bool = False) -> bytes:
         """Return a version as it was submitted, with its program and entries inline."""
         path = _path("deployments", name, "versions", str(version))
-        return self._transport.send(Request("GET", path, SOLVE_TIMEOUT_S))
+        query = {"with_kept_settings": "true"} if with_kept_settings else {}
+        return self._transport.send(Request("GET", path, SOLVE_TIMEOUT_S, None, query))
 
     def restore(self, name: str, version: int, *, base_version: int | None = None) -> api.Acknowledgement:
         path, query = (

@@ -274,12 +274,14 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
     earlier one, so all are searched: the latest first, or the one that serves if a pause holds the others.
     """
     beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
-    for build in job.earlier if job.is_paused else reversed(job.earlier):
+    new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
+    began_with_this_version = any(each.id == new_id for build in job.earlier for each in build.registers)
+    sources = () if job.clears_registers or began_with_this_version else job.earlier
+    for build in sources if job.is_paused else reversed(sources):
         for register in build.registers:
             has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
             if has_the_shape and register.id.endswith(beginning):
                 return replace(register, writes_per_packet=shape.writes_per_packet)
-    new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
 
 

@@ -333,6 +333,11 @@ class Entries:
         """Count the writes to the entries that were the latest before a version, which may not exist yet."""
         return self._writer.deployment(deployment).writes_before(version)
 
+    def writes_discarded_by(self, deployment: str, version: int) -> int:
+        """Count the writes that a recent version has discarded. It is 0 for one that is long past."""
+        writes = self._writer.deployment(deployment)
+        return writes.writes_before(version) if version in writes.writes else 0
+
     async def _write(
         self, name: str, check: Callable[[Schema], Awaitable[Checked]], how: Write, tenant: str | None
     ) -> Written:

@@ -1,4 +1,6 @@
-"""Forgets what rows had counted that no version has any more. Else a table's counter would grow for ever.
+"""Forgets counts: all that a version clears, and those of rows that no version has any more.
+
+Without the latter, a table's counter would grow for ever.
 
 A cell is the sum of the totals, where a correction may be negative, and of what the copies hold. What is
 stored of a copy must never be more than it holds. So a sweep takes three steps, and may end after any:
@@ -19,6 +21,7 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 
 from tasuki import p4
+from tasuki.control.inspection.arrays import clear_counters_if_due
 from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, View, items
@@ -32,16 +35,25 @@ SPARE_CELLS = 4096
 _LOOK_EVERY_S = 2.0
 
 
-async def forget_deleted_rows(leader: Leader) -> None:
+async def forget_counts(leader: Leader) -> None:
     """Run until cancelled. A sweep waits for its own deployment's writes, and no other waits with it."""
     sweeps: dict[str, asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             sweeps = {name: task for name, task in sweeps.items() if not task.done()}
+            for name, each in leader.state.deployments.items():
+                if each.is_due_for_clearing and name not in sweeps:
+                    sweeps[name] = tasks.create_task(_clear(leader, each))
             for name, cell_count in _largest_direct_counters(leader.state).items():
                 if name not in sweeps and (deployment := leader.state.deployments.get(name)):
                     sweeps[name] = tasks.create_task(_sweep_while_it_pays(leader, deployment, cell_count))
+
+
+async def _clear(leader: Leader, deployment: Deployment) -> None:
+    """The controller that asked for it does this itself, unless it has given up."""
+    with contextlib.suppress(TasukiError):
+        await clear_counters_if_due(leader, deployment)
 
 
 def _largest_direct_counters(state: State) -> dict[str, int]:

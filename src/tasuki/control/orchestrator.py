@@ -13,7 +13,7 @@ from tasuki.addresses import host_and_port
 from tasuki.control import ledger, schema
 from tasuki.control.builds import compile_version
 from tasuki.control.domain.fleet import reaches_a_controller
-from tasuki.control.forgetting import forget_deleted_rows
+from tasuki.control.forgetting import forget_counts
 from tasuki.control.hangs import die_if_hung
 from tasuki.control.health import Health
 from tasuki.control.http import serve
@@ -141,7 +141,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         server.leader, server.health = leader, Health(leader, server.store, server.settings)
         tasks.create_task(server.health.run())
-        tasks.create_task(forget_deleted_rows(leader))
+        tasks.create_task(forget_counts(leader))
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
 

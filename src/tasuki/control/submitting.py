@@ -61,7 +61,11 @@ async def _submit(leader: Leader, submission: Submission, document: Document, of
     if receipt := intent.earlier_answer(
         leader.state, submission.name, key, document=submission.sent, restores=restores
     ):
-        return Submitted(receipt, receipt.discarded_writes)
+        # An earlier leader may have died before it could count the writes that raced the edit.
+        return Submitted(
+            receipt,
+            max(receipt.discarded_writes, leader.entries.writes_discarded_by(known.id, receipt.version)),
+        )
     if submission.base_version not in (None, known.version):
         raise ConflictError(
             f"{submission.name} is at version {known.version}, not {submission.base_version}."
@@ -175,9 +179,14 @@ class _Edit:
 
     async def _ask(self, document: Document, start: Start | None = None) -> Submitted:
         submission = replace(self.submission, document=document.request.digest)
+        blobs = {}
+        if submission.document != self.submission.document:
+            submission = replace(submission, as_submitted=self.submission.document)
+            blobs[submission.as_submitted] = self.document.body
         if start:
             submission = replace(submission, kept_log=digest(start.log))
-            document = replace(document, kept=start.kept, blobs={submission.kept_log: start.log})
+            blobs[submission.kept_log] = start.log
+        document = replace(document, kept=start.kept if start else None, blobs=blobs)
         known, keeps = self.known, start is not None and origin_of(start.kept.lineage) <= self.known.version
         count = partial(self.leader.entries.writes_before, known.id, known.version + 1)
         submission = replace(submission, discarded_writes=0 if keeps else count())

@@ -61,6 +61,10 @@ class Submission:
     `fresh_id` becomes the deployment's id if the name is new. `restores` is the number of the earlier version
     whose document this is, if that is what was asked for. `sent` is the digest of what the caller sent, if
     the document was made from that. `kept_log` is that of a blob with the writes that it starts from.
+    `as_submitted` is that of the document before settings were added to it, if any were.
+
+    With its acknowledgement, one that `pauses` pauses the rollout. One that `clears_arrays` has new
+    registers, and has the counters cleared once it is live.
     """
 
     name: str
@@ -76,6 +80,9 @@ class Submission:
     sent: str = ""
     kept_log: str = ""
     discarded_writes: int = 0
+    as_submitted: str = ""
+    pauses: bool = False
+    clears_arrays: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,6 +104,7 @@ class Subject:
     document: str
     service: Service
     tenant: str | None = None
+    clears_registers: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -242,6 +250,9 @@ class Admission:
             sent=submission.sent,
             kept_log=submission.kept_log,
             discarded_writes=submission.discarded_writes,
+            as_submitted=submission.as_submitted,
+            pauses=submission.pauses,
+            clears_arrays=submission.clears_arrays,
             read_s=self._now().now_s,
             rights=caller.rights,
         )
@@ -331,7 +342,9 @@ class Admission:
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
-        return replace(job, is_paused=known is not None and known.paused)
+        return replace(
+            job, is_paused=known is not None and known.paused, clears_registers=subject.clears_registers
+        )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
         self.compiling += 1
@@ -573,7 +586,15 @@ def _worth_making_room_for(tried: list[Build]) -> list[Build]:
 
 def _subject(edit: intent.Edit, submission: Submission) -> Subject:
     tenant = submission.caller.tenant
-    return Subject(edit.deployment, edit.name, edit.version, edit.document, submission.service, tenant)
+    return Subject(
+        edit.deployment,
+        edit.name,
+        edit.version,
+        edit.document,
+        submission.service,
+        tenant,
+        edit.clears_arrays,
+    )
 
 
 def _acknowledge(

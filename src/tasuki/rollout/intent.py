@@ -54,6 +54,9 @@ class Edit:
     sent: str = ""
     kept_log: str = ""
     discarded_writes: int = 0
+    as_submitted: str = ""
+    pauses: bool = False
+    clears_arrays: bool = False
 
     @property
     def request(self) -> str:
@@ -144,8 +147,14 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if reasons := _retarget(situation, deployment, edit.version, build, placement):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
+    if edit.clears_arrays:
+        situation.update_deployment(deployment, clears_counters_at=edit.version)
     _remember(situation, edit, build)
-    return state
+    return (
+        pause(situation, edit.name, edit.author, paused=True)
+        if edit.pauses and not deployment.paused
+        else state
+    )
 
 
 def _retarget(
@@ -203,6 +212,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         split_s=edit.split_s,
         message=edit.message,
         started_from=(build.catalog, edit.kept_log) if edit.kept_log else (),
+        as_submitted=edit.as_submitted,
     )
     _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:

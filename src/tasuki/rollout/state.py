@@ -23,11 +23,12 @@ Arrays = Mapping[str, Cells]
 
 @dataclass(frozen=True, slots=True)
 class Version:
-    """One acknowledged deployment. `document` is the digest of the request as it was sent.
+    """One acknowledged deployment. `document` is the digest of its request.
 
     The times are those at which its phases ended (see `phases.py`). `detoured` are the other deployments
     whose traffic had to leave a switch for it. If it did not start from the entries in its document,
     `started_from` has the digests of its catalog and of its log as that was then, for an undo to go back to.
+    If an earlier version's settings were added to the request, `as_submitted` names it without those.
     """
 
     deployment: str
@@ -46,6 +47,11 @@ class Version:
     detoured: frozenset[str] = frozenset()
     message: str = ""
     started_from: tuple[str, ...] = ()
+    as_submitted: str = ""
+
+    @property
+    def submitted(self) -> str:
+        return self.as_submitted or self.document
 
 
 @dataclass(frozen=True, slots=True)
@@ -212,6 +218,12 @@ class Deployment:
     stuck_release: int | None = None
     interim: int | None = None
     is_starting: bool = False
+    clears_counters_at: int | None = None
+    """The version by which its counters are to be cleared, until they have been."""
+
+    @property
+    def is_due_for_clearing(self) -> bool:
+        return self.clears_counters_at is not None and (self.live_version or 0) >= self.clears_counters_at
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)

@@ -201,3 +201,20 @@ def test_the_row_of_an_empty_group_makes_a_miss_and_no_shorter_prefix_wins():
         outcome = interpreter.process(1, samples.frame(a=key))
         assert samples.out_of(outcome) == shown
         assert runner.process(1, samples.frame(a=key), NOW_US)[1] == outcome.frame
+
+
+@pytest.mark.xfail(reason="The splitter counts on a hit running an action.", strict=True)
+def test_the_row_of_an_empty_group_counts_a_hit():
+    selector, key = p4.Calculation("identity", (samples.B,)), p4.Key("a", samples.A, "exact")
+    table = p4.Table("hops", (key,), (p4.Action("go"),), None, None, selector=selector, direct_counter="hits")
+    program = samples.program([table])
+    schema = Schema.of(program, [p4.ActionProfile("paths", ("hops",), 4, has_selector=True)])
+    transaction = Transaction(Contents())
+    for entity in (Group("paths", 1), TableEntry("hops", (p4.Masked(1, 0xFF),), group=1)):
+        transaction.apply(schema.check(Update(Verb.INSERT, entity)), schema, 1)
+    segment = Segment(program)
+    runner = segment.bind(segment.load_bank(p4.Entries()))
+    feed(runner, [record_of(1, transaction.changes())])
+    runner.meet(1)
+    runner.process(1, samples.frame(a=1), NOW_US)
+    assert segment.counters()

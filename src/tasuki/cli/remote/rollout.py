@@ -87,7 +87,10 @@ def diff(
     from tasuki.client.changes import changes
 
     new = new or session.client.deployment(name).version
-    before, after = (json.loads(session.client.document(name, each)) for each in (old or new - 1, new))
+    before, after = (
+        json.loads(session.client.document(name, each, with_kept_settings=True))
+        for each in (old or new - 1, new)
+    )
     session.show(changes(before, after), display.differences)
 
 

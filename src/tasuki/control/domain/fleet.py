@@ -200,9 +200,12 @@ class Fleet:
         answer = await self._ask(endpoint, externs.PacketInOrder(deployment, _FETCH_WAIT_S), _FETCH_WAIT_S)
         return msgspec.json.decode(answer, type=list[bytes])
 
-    async def fetch_digests(self, node: str, segment: str, after_us: int) -> externs.Digests:
+    async def fetch_digests(
+        self, node: str, segment: str, after_us: int, gathered_us: Mapping[str, int] | None = None
+    ) -> externs.Digests:
         """Waits a while for some, and may give none."""
-        answer = await self._ask(node, externs.DigestQuery(segment, after_us, _FETCH_WAIT_S), _FETCH_WAIT_S)
+        query = externs.DigestQuery(segment, after_us, _FETCH_WAIT_S, gathered_us or {})
+        answer = await self._ask(node, query, _FETCH_WAIT_S)
         return msgspec.json.decode(answer, type=externs.Digests)
 
     async def capture(

@@ -96,6 +96,8 @@ class Counts:
 
 async def read_counters(leader: Leader, deployment: Deployment) -> AsyncIterator[bytes]:
     """Read now, and return the JSON of an `api.Counters` in chunks, since it may have millions of cells."""
+    with contextlib.suppress(UnavailableError):  # The answer names the switches that cannot be reached.
+        await clear_counters_if_due(leader, deployment)
     counts = await read_counts(leader, deployment)
     return _as_json(counts, leader.state.totals.get(deployment.id, Totals()).counter_losses)
 
@@ -190,6 +192,25 @@ async def write_counters(
     keyed = repeats.Keyed(deployment.tenant or deployment.name, f"{deployment.id} {request}", request)
     if changes := await cells_to_change(counts, writes):
         await leader.change(partial(repeats.once, keyed if request else None, decide))
+
+
+async def clear_counters_if_due(leader: Leader, deployment: Deployment) -> None:
+    """Set every counter to 0, if a version that asks for that is live and it has not been done."""
+
+    def decide(now: Situation) -> State:
+        present = now.state.deployments.get(deployment.id)
+        if present is None or present.clears_counters_at != deployment.clears_counters_at:
+            return now.state
+        situation = now.draft()
+        situation.update_deployment(present, clears_counters_at=None)
+        return set_counters(situation, deployment.id, changes, counts.live, counts.silent)
+
+    if deployment.is_due_for_clearing:
+        async with leader.checkpoints.setting.shared(deployment.id):
+            counts = await wait_for_counts(leader, deployment)
+            counts.require_whole()
+            changes = await cells_to_change(counts, [CounterWrite(name, None) for name in counts.arrays])
+            await leader.change(decide)
 
 
 async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
@@ -338,11 +359,24 @@ async def clock_lag_us(leader: Leader, deployment: Deployment, register: Registe
     return await _ask_owner(leader, deployment, register, ask)
 
 
+def register_to_read(state: State, deployment: Deployment, name: str, indexes: range) -> Register | None:
+    """Find the register that has some of the latest version's cells. With None, they are all 0.
+
+    During a pause it is the one that serves. Raises ConflictError if that has no such cells.
+    """
+    latest, serving = _registers_of(state, deployment).get(name), _serving_in_a_pause(state, deployment)
+    if serving is None or latest is None:
+        return latest
+    found = serving.get(name)
+    if found is None or found.width_bits > latest.width_bits or indexes.stop > found.size:
+        raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
+    return found
+
+
 async def each_cell(
-    leader: Leader, deployment: Deployment, name: str, indexes: range
+    leader: Leader, deployment: Deployment, register: Register | None, indexes: range
 ) -> AsyncIterator[tuple[int, int]]:
     """Yield the index and the value of some cells. A page is read only once the last has been taken."""
-    register = _registers_of(leader.state, deployment).get(name)  # If no packet can touch it, it is all 0.
     start = indexes.start
     while start < indexes.stop:
         page = register and await _next_page(leader, deployment, register, range(start, indexes.stop))
@@ -367,12 +401,17 @@ async def write_register(
 ) -> None:
     """Write at the owner, as a packet would. Raises NotFoundError if no switch holds the register.
 
+    Raises ConflictError if it begins afresh with a version that a pause holds back.
+
     Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
     the owner passes over the pieces that it has just written for an earlier leader.
     """
     register = _registers_of(leader.state, deployment).get(name)
     if register is None:
         raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
+    serving = _serving_in_a_pause(leader.state, deployment)
+    if serving is not None and register.id not in [each.id for each in serving.values()]:
+        raise ConflictError(f"Register {name!r} begins afresh with a version that a pause holds back.")
     piece: list[Fill] = []
     pieces_done, request = 0, request or secrets.token_hex(16)
 
@@ -404,16 +443,13 @@ def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill
             yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")
 
 
-async def clear_arrays(leader: Leader, deployment: Deployment, *, request: str = "") -> None:
-    """Set every counter and register to 0. Both would otherwise last through an edit."""
-    async with leader.checkpoints.setting.shared(deployment.id):
-        counts = await wait_for_counts(leader, deployment)
-        counts.require_whole()
-        await write_counters(
-            leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays], request=request
-        )
-    for name in _registers_of(leader.state, deployment):
-        await write_register(leader, deployment, name, [RegisterWrite(name, None)], request=request)
+def _serving_in_a_pause(state: State, deployment: Deployment) -> dict[str, Register] | None:
+    """Return the registers that serve, by name, if a pause holds the latest version back."""
+    deployment = state.deployments.get(deployment.id, deployment)
+    serving = state.release(deployment.serving)
+    if serving is None or not deployment.paused or serving.version == deployment.version:
+        return None
+    return {register.name: register for segment in serving.chain.segments for register in segment.registers}
 
 
 def _registers_of(state: State, deployment: Deployment) -> dict[str, Register]:

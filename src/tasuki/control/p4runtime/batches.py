@@ -147,11 +147,12 @@ async def _write_once(
     needs_an_edit = any(plan.settings for plan in batch.plans.values())
     if earlier is None:
         if needs_an_edit:
-            batch = await _edit_program(switch, request, updates, batch)
+            batch = await _edit_program(switch, request, updates, batch, repeatable)
         await _check_before(switch, batch)
         batch.stop_if_atomic()
     async with contextlib.AsyncExitStack() as turns:
         if batch.gives_cells_values:
+            await arrays.clear_counters_if_due(switch.leader, switch.deployment)
             await turns.enter_async_context(switch.controllers.cells_turn)
         if any(plan.counter for plan in batch.plans.values()):
             await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
@@ -172,7 +173,10 @@ async def _carry_out(
     if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
     counts = await _read_counts(switch, batch)
-    if counts and not await arrays.cells_to_change(counts, counters):  # as with most new entries
+    only_clears = not any(any(write.count) for write in counters)  # Else it matters which of them fail.
+    if (
+        counts and only_clears and not await arrays.cells_to_change(counts, counters)
+    ):  # as with most new entries
         counts = None
     is_only_entries = not (needs_an_edit or counts or batch.has_checks_or_registers)
     if earlier:
@@ -281,7 +285,11 @@ def _sets_value_set(plan: Plan) -> bool:
 
 
 async def _edit_program(
-    switch: Switch, request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], batch: _Batch
+    switch: Switch,
+    request: p4r.WriteRequest,
+    updates: framing.Parts[p4r.Update],
+    batch: _Batch,
+    repeatable: Repeatable | None,
 ) -> _Batch:
     """Give the program all the settings that a batch needs, in one edit. Return the batch planned again."""
     if batch.is_atomic:
@@ -292,7 +300,7 @@ async def _edit_program(
         await pace.step()
     failure = None
     try:
-        await configs.add_settings(switch, needed)
+        await configs.add_settings(switch, needed, repeatable)
     except api.RefusedError as error:
         failure = GRPCError(Status.RESOURCE_EXHAUSTED, f"This needs an edit of the program. {error}")
     except (ConflictError, InputError) as error:
@@ -364,7 +372,7 @@ async def _write_registers(switch: Switch, batch: _Batch, request: str) -> None:
             await arrays.write_register(
                 switch.leader, switch.deployment, name, list(writes.values()), request=request
             )
-        except NotFoundError as error:
+        except (NotFoundError, ConflictError) as error:
             for position in writes:
                 batch.reject(position, GRPCError(Status.FAILED_PRECONDITION, str(error)))
 

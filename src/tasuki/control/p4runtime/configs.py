@@ -80,14 +80,11 @@ async def _set(
                 raise GRPCError(Status.NOT_FOUND, "No config is saved.")
             await note(_BEGUN)
         if commits:
-            await _set_paused(switch, repeatable, paused=False)
+            await _resume(switch, repeatable)
     if commits:
         await _until_live(switch, switch.deployment.version)
     if request.action == _Set.VERIFY_AND_COMMIT:
-        switch.controllers.arbiter.require_primary(request)
-        await arrays.clear_arrays(
-            switch.leader, switch.deployment, request=repeatable.name if repeatable else ""
-        )
+        await arrays.clear_counters_if_due(switch.leader, switch.deployment)
     await note(_DONE)
 
 
@@ -107,21 +104,28 @@ async def _submit(
     )
     body = await leader.workers.run(rewrite, context.tenant)
     switch.require_access()
-    if request.action in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
+    if request.action == _Set.VERIFY:
         await submissions.verify(context, before.name, body)
-    if request.action == _Set.VERIFY_AND_SAVE:
-        await _set_paused(switch, repeatable, paused=True)
-    if request.action != _Set.VERIFY:
-        sent = repeatable.request if repeatable else None
-        await submissions.submit_version(
-            context, before.name, body, key or None, before.version, message=_MESSAGE, of=before.id, sent=sent
-        )
+        return
+    await submissions.submit_version(
+        context,
+        before.name,
+        body,
+        key or None,
+        before.version,
+        message=_MESSAGE,
+        of=before.id,
+        sent=repeatable.request if repeatable else None,
+        pauses=request.action == _Set.VERIFY_AND_SAVE,
+        clears_arrays=request.action == _Set.VERIFY_AND_COMMIT,
+    )
 
 
-async def add_settings(switch: Switch, settings: p4.Settings) -> None:
+async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeatable | None) -> None:
     """Submit the same program with more settings, and its entries kept. Return once only that version serves.
 
     A write must fit every version that serves, and the earlier ones lack the tables that settings add.
+    A repeat makes no second version, which could undo what others have set since.
     """
     context, leader = switch.context, switch.leader
     async with switch.controllers.settings_turn:
@@ -130,8 +134,16 @@ async def add_settings(switch: Switch, settings: p4.Settings) -> None:
         body = await leader.workers.run(amend, context.tenant)
         if body is not None:
             _require_unpaused(switch)
+            key, sent = (f"{before.id} {repeatable.name}", repeatable.request) if repeatable else (None, None)
             await submissions.submit_version(
-                context, before.name, body, None, before.version, message=_SETTINGS_MESSAGE, of=before.id
+                context,
+                before.name,
+                body,
+                key,
+                before.version,
+                message=_SETTINGS_MESSAGE,
+                of=before.id,
+                sent=sent,
             )
         version = switch.deployment.version
         while leader.entries.oldest_version(before.id) < version:
@@ -146,22 +158,22 @@ def _require_unpaused(switch: Switch) -> None:
         raise ConflictError(f"The rollouts of {switch.found.name} are paused.")
 
 
-async def _set_paused(switch: Switch, repeatable: Repeatable | None, *, paused: bool) -> None:
+async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
     """It is recorded even if it changes nothing, so that a repeat cannot undo what others have done since."""
     deployment, author = switch.deployment, switch.context.caller.name
 
     def decide(now: Situation) -> State:
         present = now.state.deployments.get(deployment.id)
-        if present is None or present.target is None or present.paused == paused:
+        if present is None or present.target is None or not present.paused:
             return now.state
-        return intent.pause(now, deployment.name, author, paused=paused)
+        return intent.pause(now, deployment.name, author, paused=False)
 
     keyed = None
     if repeatable:
         keyed = repeats.Keyed(author, f"{deployment.id} {repeatable.name} pause", repeatable.request)
     change = partial(switch.leader.change, partial(repeats.once, keyed, decide))
     # An edit that began under the pause takes over the registers of the version that serves.
-    await (change() if paused else switch.leader.in_edit_turn(deployment.name, change))
+    await switch.leader.in_edit_turn(deployment.name, change)
 
 
 async def _until_live(switch: Switch, version: int) -> None:

@@ -21,7 +21,7 @@ from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
-from tasuki.errors import UnavailableError
+from tasuki.errors import ConflictError, UnavailableError
 from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
 from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
 from tasuki.p4runtime.values import invalid
@@ -85,6 +85,7 @@ class Reader:
         if (found := self._counts.get(counter)) is None:
             is_first = counter not in self._counters_asked
             self._counters_asked.add(counter)
+            await cells.clear_counters_if_due(self.switch.leader, self.switch.deployment)
             wanted = cells.CounterWrite(counter, [cell] if is_first else None)
             counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment, of=[wanted])
             counts.require_whole()
@@ -454,7 +455,11 @@ async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIte
     switch = reader.switch
     for register in chosen(reader.pipeline.registers, wanted.register_id, "register"):
         indexes = arrays.cells_to_read(register, wanted)
-        async for index, value in cells.each_cell(switch.leader, switch.deployment, register.name, indexes):
+        try:
+            source = cells.register_to_read(switch.leader.state, switch.deployment, register.name, indexes)
+        except ConflictError as error:
+            raise GRPCError(Status.FAILED_PRECONDITION, str(error)) from None
+        async for index, value in cells.each_cell(switch.leader, switch.deployment, source, indexes):
             data = arrays.write_value(register, value)
             message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
             yield p4r.Entity(register_entry=message)

@@ -148,11 +148,20 @@ class _DigestPump:
         for host in hosts - self._fetches.keys():
             self._fetches[host] = self._tasks.create_task(self._keep_fetching(host))
 
+    async def _gathering_times_us(self) -> dict[str, int]:
+        """Say, by table, for how long an earlier leader may have held a digest without sending it."""
+        times_us = {}
+        for digest in (await _pipeline(self._switch)).digests.values():
+            if digest.table and (config := await _look(self._switch, digest.config_in)):
+                times_us[digest.table] = config.max_timeout_ns // 1000
+        return times_us
+
     async def _keep_fetching(self, host: _Host) -> None:
         after_us = 0
         while True:
             try:
-                fetched = await self._switch.leader.fleet.fetch_digests(host.switch, host.segment, after_us)
+                gathered_us = {} if after_us else await self._gathering_times_us()
+                fetched = await self._switch.leader.fleet.fetch_digests(*host, after_us, gathered_us)
             except _PASSING_ERRORS:
                 await asyncio.sleep(_LOOK_AGAIN_S)
                 continue

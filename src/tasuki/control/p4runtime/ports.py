@@ -5,7 +5,7 @@ A port is always up. When its endpoint cannot be reached, the packets for it are
 
 import itertools
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from finsy.proto import gnmi
 from grpclib.const import Status
@@ -21,52 +21,68 @@ _DEPTH = 4
 
 async def get(switch: Switch, call: Call) -> None:
     request = calls.parse(gnmi.GetRequest, await calls.receive_request(call))
-    leaves = _leaves(switch, request.prefix, request.path)
+    wanted = _wanted(request.prefix, request.path)
     del request  # Its caller may be slow to take the answer.
-    await calls.send(call, gnmi.GetResponse(notification=[leaves]))
+    await calls.send(call, gnmi.GetResponse(notification=[_leaves(_ports(switch), wanted)]))
 
 
 async def subscribe(switch: Switch, call: Call) -> None:
-    """Send the present values. They never change, so nothing follows."""
-    if await _send_present_values(switch, call) == gnmi.SubscriptionList.STREAM:
-        await switch.watch_access()
-
-
-async def _send_present_values(switch: Switch, call: Call) -> int:
-    """Return the subscription's mode, which is all of its request that a call that lasts need keep."""
-    wanted = calls.parse(gnmi.SubscribeRequest, await calls.receive_request(call)).subscribe
-    if wanted.mode == wanted.POLL:
+    """Send the present values, and to a stream then the ports that edits add and remove."""
+    request = calls.parse(gnmi.SubscribeRequest, await calls.receive_request(call)).subscribe
+    if request.mode == request.POLL:
         raise GRPCError(Status.UNIMPLEMENTED, "Subscribe once, or as a stream.")
-    leaves = _leaves(switch, wanted.prefix, [subscription.path for subscription in wanted.subscription])
-    mode, updates_only = wanted.mode, wanted.updates_only
-    del wanted  # Its caller may be slow to take the answer.
+    wanted = _wanted(request.prefix, [subscription.path for subscription in request.subscription])
+    is_a_stream, updates_only, ports = request.mode == request.STREAM, request.updates_only, _ports(switch)
+    del request
     if not updates_only:
-        await calls.send(call, gnmi.SubscribeResponse(update=leaves))
+        await calls.send(call, gnmi.SubscribeResponse(update=_leaves(ports, wanted)))
     await calls.send(call, gnmi.SubscribeResponse(sync_response=True))
-    return int(mode)
+    while is_a_stream:
+        await switch.watch_access_briefly()
+        before, ports = ports, _ports(switch)
+        for news in _changes(before, ports, wanted):
+            await calls.send(call, gnmi.SubscribeResponse(update=news))
 
 
-def _leaves(switch: Switch, prefix: gnmi.Path, paths: Iterable[gnmi.Path]) -> gnmi.Notification:
-    """Return the leaves at or below any of the paths."""
+def _ports(switch: Switch) -> frozenset[int]:
+    release = switch.serving or switch.leader.state.target(switch.deployment)
+    return frozenset(port.port for port in release.chain.service.host_ports)
+
+
+def _wanted(prefix: gnmi.Path, paths: Iterable[gnmi.Path]) -> set[int]:
+    """Return the paths' hashes, which is all that a call that lasts need keep of them."""
     wanted, first_steps = set(), _steps(prefix.elem[:_DEPTH])
     for asked in itertools.islice(paths, _MOST_PATHS):
         if len(prefix.elem) + len(asked.elem) <= _DEPTH:  # Nothing lies below a leaf.
-            wanted.add(first_steps + _steps(asked.elem))
+            wanted.add(hash(first_steps + _steps(asked.elem)))
+    return wanted
+
+
+def _changes(before: frozenset[int], after: frozenset[int], wanted: set[int]) -> Iterator[gnmi.Notification]:
+    """A port goes down before it is deleted, since a controller may watch only its status."""
+    if (gone := _leaves(before - after, wanted, status="DOWN")).update:
+        yield gone
+        yield gnmi.Notification(timestamp=time.time_ns(), delete=[update.path for update in gone.update])
+    if (added := _leaves(after - before, wanted)).update:
+        yield added
+
+
+def _leaves(ports: frozenset[int], wanted: set[int], status: str = "UP") -> gnmi.Notification:
+    """Return those of some ports' leaves that lie at or below any wanted path."""
     notification = gnmi.Notification(timestamp=time.time_ns())
-    release = switch.serving or switch.leader.state.target(switch.deployment)
-    for port in release.chain.service.host_ports:
-        name = f"port{port.port}"
+    for port in sorted(ports):
+        name = f"port{port}"
         values = {
             "name": gnmi.TypedValue(string_val=name),
-            "ifindex": gnmi.TypedValue(uint_val=port.port),
-            "oper-status": gnmi.TypedValue(string_val="UP"),
+            "ifindex": gnmi.TypedValue(uint_val=port),
+            "oper-status": gnmi.TypedValue(string_val=status),
         }
         for leaf, value in values.items():
             path = [gnmi.PathElem(name=step) for step in ("interfaces", "interface", "state", leaf)]
             of_any_port = _steps(path)
             path[1].key["name"] = name
             if any(
-                steps[:depth] in wanted
+                hash(steps[:depth]) in wanted
                 for steps in (of_any_port, _steps(path))
                 for depth in range(_DEPTH + 1)
             ):

@@ -207,8 +207,11 @@ class Switch:
     async def watch_access(self) -> None:
         """Never returns. It raises as `require_access` does, within half a second."""
         while True:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.leader.term.lost(), 0.5)
-                raise DeposedError("This orchestrator no longer leads.")
-            self.require_access()
-            self.controllers.note_awake(time.monotonic())
+            await self.watch_access_briefly()
+
+    async def watch_access_briefly(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.leader.term.lost(), 0.5)
+            raise DeposedError("This orchestrator no longer leads.")
+        self.require_access()
+        self.controllers.note_awake(time.monotonic())

@@ -137,7 +137,7 @@ def _version(version: Version) -> api.Version:
         number=version.number,
         author=version.author,
         message=version.message,
-        digest=version.document,
+        digest=version.submitted,
         metadata_bytes=version.metadata_bytes,
         arrived_s=version.arrived_s,
         acknowledged_s=version.acknowledged_s,

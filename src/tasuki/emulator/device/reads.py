@@ -143,14 +143,15 @@ async def _digests(device: Device, query: externs.DigestQuery) -> externs.Digest
     """The rings are polled, so that a packet which makes a digest never has to wake Python."""
     rings, now_us = device.tables.segment(query.segment).engine.digests, time.monotonic_ns() // 1000
     is_another_clock = query.after_us > now_us
-    after_us = max(0 if is_another_clock else query.after_us, now_us - _OLDEST_DIGEST_US)
+    asked_us, oldest_us = 0 if is_another_clock else query.after_us, now_us - _OLDEST_DIGEST_US
+    after_us = {name: max(asked_us, oldest_us - query.gathered_us.get(name, 0)) for name in rings}
     deadline_s = time.monotonic() + query.wait_s
-    while all(ring.newest_us() <= after_us for ring in rings.values()):
+    while all(ring.newest_us() <= after_us[name] for name, ring in rings.items()):
         if time.monotonic() >= deadline_s:
-            return externs.Digests({}, after_us)
+            return externs.Digests({}, max(asked_us, oldest_us))
         await asyncio.sleep(_DIGEST_POLL_S)
     with device.node.exclusive():
-        records = {name: ring.since(after_us) for name, ring in rings.items()}
+        records = {name: ring.since(after_us[name]) for name, ring in rings.items()}
         through_us = max(ring.newest_us() for ring in rings.values())
     by_table = {name: [rings[name].values_in(record) for record in each] for name, each in records.items()}
     return externs.Digests(by_table, through_us)

@@ -167,11 +167,15 @@ class OwnerQuery(_Query, frozen=True):
 
 
 class DigestQuery(_Query, frozen=True):
-    """Answered with `Digests`, as soon as a segment has made any after a time on its switch's clock."""
+    """Answered with `Digests`, as soon as a segment has made any after a time on its switch's clock.
+
+    Old ones are passed over. Those of a table that is `gathered_us` for a list may be older by that much.
+    """
 
     segment: str
     after_us: int
     wait_s: float
+    gathered_us: Mapping[str, int] = {}
 
 
 class Digests(msgspec.Struct, frozen=True):

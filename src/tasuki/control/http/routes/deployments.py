@@ -53,13 +53,21 @@ async def list_versions(name: str, context: Context) -> list[api.Version]:
 
 
 @router.get("/{name}/versions/{number}", response_model=api.DeploymentRequest)
-async def get_version(name: str, number: int, context: Context) -> Response:
+async def get_version(
+    name: str,
+    number: int,
+    context: Context,
+    with_kept_settings: Annotated[
+        bool, Query(description="Add the settings that `keep_entries` took from the version before.")
+    ] = False,
+) -> Response:
     """A version's document, exactly as it was submitted."""
     deployment = context.find(name)
     version = context.state.versions.get(version_key(deployment.id, number))
     if version is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
-    return Response(await context.leader.blobs.get(version.document), media_type="application/json")
+    document = version.document if with_kept_settings else version.submitted
+    return Response(await context.leader.blobs.get(document), media_type="application/json")
 
 
 @router.get("/{name}/routes")

@@ -143,6 +143,8 @@ async def submit_version(
     restores: int | None = None,
     of: str | None = None,
     sent: str | None = None,
+    pauses: bool = False,
+    clears_arrays: bool = False,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 
@@ -157,6 +159,8 @@ async def submit_version(
         restores=restores,
         message=message,
         sent=sent or wanted.document,
+        pauses=pauses,
+        clears_arrays=clears_arrays,
     )
     submitted = await submit(context.leader, wanted, document, of=of)
     outcome = submitted.outcome

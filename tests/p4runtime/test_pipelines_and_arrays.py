@@ -1,0 +1,151 @@
+"""What setting a pipeline does to counters, registers and pauses, even if its caller fails or gives up."""
+
+import contextlib
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import grpc
+import pytest
+from finsy.proto import gnmi, p4r
+
+from tests.p4runtime import test_externs
+from tests.p4runtime.test_externs import SECOND_NS, findings, members_of
+from tests.p4runtime.test_keeping import rates, submit
+from tests.p4runtime.test_truthfulness import HOST, cell, hits, with_key
+from tests.support import externs
+from tests.support.cluster import RACKS
+from tests.support.p4runtime import INSERT, MODIFY, Set, document, exact, frame, number
+from tests.support.waiting import eventually
+
+
+@contextlib.contextmanager
+def never_live(switch):
+    """A rack stands still, so that no version or write can become live."""
+    switch.rig.cluster.signal(signal.SIGSTOP, RACKS[1])
+    try:
+        yield
+    finally:
+        switch.rig.cluster.signal(signal.SIGCONT, RACKS[1])
+
+
+def has_version(switch, number: int) -> bool:
+    return switch.rig.client.deployment(switch.name).version == number
+
+
+def test_a_commit_whose_caller_gives_up_still_clears_counters_and_registers(switch):
+    client, controller = switch.rig.client, switch.primary()
+    controller.write((INSERT, HOST), (MODIFY, cell(9)))
+    switch.mark_of(frame(1))
+    with ThreadPoolExecutor() as pool, never_live(switch):
+        pool.submit(controller.set_pipeline, Set.VERIFY_AND_COMMIT)
+        eventually(lambda: has_version(switch, 2))
+        controller.close()
+    client.wait_until_live(switch.name, 2)
+    assert not any(register.cells for register in client.registers(switch.name))
+    assert not client.counters(switch.name).arrays
+
+
+def test_a_register_that_serves_is_read_behind_a_held_version_that_starts_it_afresh(new_switch):
+    def presets(value: int) -> dict:
+        return {"register_entries": [{"register": "ingress.added", "value": value}]}
+
+    switch = new_switch(entries=presets(5))
+    controller = switch.primary()
+    switch.rig.client.pause(switch.name)
+    submit(switch, entries=presets(6))
+    assert controller.read(cell(0)) == [cell(5)]
+    assert controller.write((MODIFY, cell(7))) == ["FAILED_PRECONDITION"]
+
+
+def test_a_save_that_fails_only_when_it_is_submitted_leaves_no_pause(switch):
+    client = switch.rig.client
+    client.apply(switch.name, document(switch.vni), idempotency_key="taken")
+    with pytest.raises(grpc.RpcError, match="already used"):
+        with_key(switch.primary(), "taken").set_pipeline(Set.VERIFY_AND_SAVE)
+    assert "paused" not in [event.kind for event in client.events(deployment=switch.name)]
+
+
+def test_a_repeated_write_of_a_value_set_does_not_undo_a_later_one(new_switch):
+    def value_set(kind: int) -> p4r.ValueSetEntry:
+        members = [{"match": [{"field_id": 1, "exact": {"value": number(kind)}}]}]
+        return p4r.ValueSetEntry(value_set_id=externs.IDS["special_kinds"], members=members)
+
+    switch = new_switch(**externs.KEYS)
+    first = with_key(switch.primary(), "k")
+    with ThreadPoolExecutor() as pool, never_live(switch):
+        pool.submit(first.write, (MODIFY, value_set(3)))
+        eventually(lambda: has_version(switch, 2))
+        first.close()
+    controller = switch.controller()
+    controller.bid(11)
+    assert controller.write((MODIFY, value_set(4))) == ["OK"]
+    assert with_key(controller, "k").write((MODIFY, value_set(3))) == ["OK"]
+    assert controller.read(value_set(0)) == [value_set(4)]
+
+
+def test_a_count_is_set_beside_an_insert_of_its_row_that_fails(switch):
+    controller = switch.primary()
+    controller.write((INSERT, HOST))
+    count = p4r.DirectCounterEntry(table_entry=exact("hosts", 1), data={"packet_count": 7})
+    assert controller.write((MODIFY, count), (INSERT, HOST)) == ["OK", "ALREADY_EXISTS"]
+    assert hits(controller) == 7
+
+
+def test_a_subscriber_is_told_of_the_ports_that_an_edit_adds_and_removes(switch):
+    controller = switch.controller()
+    subscribe = controller._channel.stream_stream(
+        "/gnmi.gNMI/Subscribe", gnmi.SubscribeRequest.SerializeToString, gnmi.SubscribeResponse.FromString
+    )
+    path = {"elem": [{"name": name} for name in ("interfaces", "interface", "state", "oper-status")]}
+    request = gnmi.SubscribeRequest(subscribe={"subscription": [{"path": path}], "updates_only": True})
+    responses = subscribe(iter([request]), **controller.options)
+    assert next(responses).sync_response
+    ports = [{"port": port, "endpoint": RACKS[0], "vni": switch.rig.vni()} for port in (1, 9)]
+    switch.rig.client.apply(switch.name, document(switch.vni, ports=ports))
+    down, gone, up = (next(responses).update for _ in range(3))
+    told = [(each.path.elem[1].key["name"], each.val.string_val) for each in (*down.update, *up.update)]
+    assert told == [("port2", "DOWN"), ("port9", "UP")] and list(gone.delete) == [down.update[0].path]
+
+
+def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_it(new_switch):
+    config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 2}
+    switch = new_switch(
+        entries={"digest_entries": [{"digest": "stranger_t", "config": config}]}, **externs.KEYS
+    )
+    findings(switch, externs.frame(5))
+    time.sleep(3.2)  # A switch passes over any other digest that is so old.
+    controller = switch.primary()
+    findings(switch, externs.frame(6), externs.frame(7))
+    assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]
+
+
+@pytest.mark.xfail(
+    reason="The version that names the meter is made before the batch's rows are written.", strict=False
+)
+def test_an_atomic_batch_that_another_write_makes_fail_makes_no_version(new_switch):
+    switch = new_switch(**externs.KEYS)
+    controller, row = switch.primary(), test_externs.row(1)
+    atomic = {"atomicity": p4r.WriteRequest.ROLLBACK_ON_ERROR}
+    with ThreadPoolExecutor() as pool, never_live(switch):
+        batch = pool.submit(controller.write, (MODIFY, rates(0)), (INSERT, row), **atomic)
+        eventually(lambda: has_version(switch, 2))
+        wait([pool.submit(controller.write, (INSERT, row))], timeout=1)
+        switch.rig.cluster.signal(signal.SIGCONT, RACKS[1])
+    assert batch.result() == ["OK"] * 2 or has_version(switch, 1)
+
+
+@pytest.mark.xfail(
+    reason="Counters are cleared once the version is live, and its first packets come earlier.", strict=False
+)
+def test_a_commit_does_not_clear_what_its_own_version_has_counted(switch):
+    controller, _client = switch.primary(), switch.rig.client
+    with ThreadPoolExecutor() as pool:
+        with never_live(switch):
+            commit = pool.submit(controller.set_pipeline, Set.VERIFY_AND_COMMIT)
+            eventually(lambda: has_version(switch, 2))
+            wait([pool.submit(controller.write, (INSERT, HOST))], timeout=1)
+            switch.send(frame(1))
+        commit.result()
+    switch.delivered()
+    assert hits(controller) == 1
