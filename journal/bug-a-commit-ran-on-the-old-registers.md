@@ -3,6 +3,8 @@
 **Seen.** Found by a tester of the clients and connectors. Some twenty packets met the new version with the old register's value. If the
 caller gave up after the acknowledgement, registers and counters kept their values for good.
 
+A review of the fix for unused registers found that one which the new pipeline only declared was not cleared either.
+
 **Cause.** The call itself cleared them, once the version was live.
 
 **Fix.** Such a version has registers with new ids. That its counters are to be cleared is stored with its acknowledgement. The call, any

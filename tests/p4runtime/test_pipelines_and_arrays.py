@@ -1,6 +1,7 @@
 """What setting a pipeline does to counters, registers and pauses, even if its caller fails or gives up."""
 
 import contextlib
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -15,7 +16,7 @@ from tests.p4runtime.test_keeping import rates, submit
 from tests.p4runtime.test_truthfulness import HOST, cell, hits, with_key
 from tests.support import externs
 from tests.support.cluster import RACKS
-from tests.support.p4runtime import INSERT, MODIFY, Set, document, exact, frame, number
+from tests.support.p4runtime import INSERT, MODIFY, PROGRAM, Set, document, exact, frame, number
 from tests.support.waiting import eventually
 
 
@@ -44,6 +45,18 @@ def test_a_commit_whose_caller_gives_up_still_clears_counters_and_registers(swit
     client.wait_until_live(switch.name, 2)
     assert not any(register.cells for register in client.registers(switch.name))
     assert not client.counters(switch.name).arrays
+
+
+def test_a_commit_clears_a_register_that_its_pipeline_only_declares(switch):
+    program, controller = json.loads(PROGRAM), switch.primary()
+    for action in program["actions"]:
+        action["primitives"] = [
+            each for each in action["primitives"] if not each["op"].startswith("register")
+        ]
+    controller.write((MODIFY, cell(9)))
+    controller.set_pipeline(Set.VERIFY_AND_COMMIT, p4_device_config=json.dumps(program).encode())
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
+    assert controller.read(cell(0)) == [cell(0)]
 
 
 def test_a_register_that_serves_is_read_behind_a_held_version_that_starts_it_afresh(new_switch):
