@@ -110,18 +110,21 @@ def test_one_machine_is_upgraded_and_goes_back_with_no_loss(tmp_path):
         stream.expect_nothing_lost()
 
 
-def test_a_racks_only_switch_restarts_once_the_operator_allows_drops_and_its_registers_move_first(tmp_path):
+@pytest.mark.parametrize("pod", ["pod0", "pod1"], ids=["sending", "receiving"])
+def test_a_racks_only_switch_restarts_once_the_operator_allows_drops_and_its_registers_move_first(
+    tmp_path, pod
+):
     state, new = tmp_path / "run", Version(tmp_path, "99.0")
     with (
-        running_cluster(without(pods(2), "pod1-leaf1"), state) as cluster,
+        running_cluster(without(pods(2), f"{pod}-leaf1"), state) as cluster,
         patient_client(cluster) as client,
         closing(Stream(client, "across", 10, ("pod0-rack0", "pod1-rack0"))) as stream,
     ):
         code, printed = new.run("upgrade", "--state", state)
-        assert (code, "pod1-leaf0" in printed) == (3, True)
+        assert (code, f"{pod}-leaf0" in printed) == (3, True)
         assert client.deployment("across").drops == {}
 
-        client.drain("leave", api.MaintenanceRequest(switches=["pod1-leaf0"], allow_drops=True))
+        client.drain("leave", api.MaintenanceRequest(switches=[f"{pod}-leaf0"], allow_drops=True))
         eventually(lambda: not client.cluster().upgrading)
         assert all(new.runs(process.pid) for process in cluster.processes().values())
         client.undrain("leave")
