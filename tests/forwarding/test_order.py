@@ -117,7 +117,8 @@ def test_a_hop_that_returns_with_no_way_on_is_sent_no_buffered_packet(asker):
     assert not scene.progress(1)["a"].buffered
 
 
-def order_after_a_stall_in_a_flip(stall_s):
+def stalled_in_a_flip() -> Scene:
+    """Packet 0 is stuck on the old routes, and packet 1 waits for it at the end of the new."""
     scene, second = Scene(stateless(1)), Graph(2)
     out = second.add("d", Forward(), {0: (second.add("east", Deliver(2)),)})
     second.add("west", Ingress(1, (1.0,)), {0: (second.add("c", Run(0, 1), {2: (out,)}),)})
@@ -127,6 +128,20 @@ def order_after_a_stall_in_a_flip(stall_s):
     scene.flip(second.routes())
     scene.run()
     scene.send("west", VNI, frame(0, 1))
+    return scene
+
+
+def test_a_rack_that_leaves_delivers_what_it_held_back_for_order():
+    scene = stalled_in_a_flip()
+    scene.run()
+    assert not scene.nodes["east"].deliver_all()
+    scene.tick_all()
+    assert scene.nodes["east"].deliver_all()
+    assert [packet.number for _, packet in scene.delivered] == [1]
+
+
+def order_after_a_stall_in_a_flip(stall_s):
+    scene = stalled_in_a_flip()
     for _ in range(round(stall_s / TICK_S)):
         scene.tick_all()
     scene.resume("a")

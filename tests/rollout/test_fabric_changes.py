@@ -8,10 +8,11 @@ import pytest
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent
-from tasuki.rollout.hardware import changes, trial
-from tasuki.rollout.hardware.records import RESTART, Step, unpack
+from tasuki.rollout.hardware import changes, restarts, trial
+from tasuki.rollout.hardware.records import RESTART, Machine, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
 from tasuki.rollout.jobs import run_here
+from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_slow_workers import SlowJobs
@@ -168,6 +169,22 @@ def test_an_upgrade_ends_no_switch_whose_cells_their_next_holder_has_not_confirm
     assert cluster.wiring.processes[owner] is first
     cluster.wiring.processes[standby].paused = False
     cluster.until(lambda: cluster.wiring.processes.get(owner, first) is not first)
+
+
+def test_an_upgrade_restarts_a_deployments_racks_one_at_a_time_and_not_in_a_flip():
+    def ordered(situation) -> set[str]:
+        boots = {rack: situation.state.node(rack).boot for rack in racks}
+        restarts.restart_racks(situation, Machine(THIS_SOFTWARE, outdated=boots, changed_s=situation.now_s))
+        return set(situation.state.nodes.restarting)
+
+    cluster = Refit(small_clos())
+    cluster.deploy("a", "x")
+    racks = {port.endpoint for port in cluster.build("a", "x").chain.service.ports}
+    at_rest = cluster.situation.draft()
+    assert ordered(at_rest) == ordered(at_rest) == {min(racks)}
+    cluster.submit("a", "y")
+    cluster.until(lambda: len(cluster.leader.state.generations_of("a")) > 1)
+    assert not ordered(cluster.situation.draft())
 
 
 def test_undoing_a_shrink_before_any_restart_gives_no_switch_the_small_model(cluster):

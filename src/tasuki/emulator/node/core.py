@@ -154,7 +154,7 @@ class Node:
             with self.exclusive():
                 if not self._machine.waiting or time.monotonic() > deadline_s:
                     deadline_s = 0
-                    self.has_left = self._links.say_goodbye()
+                    self.has_left = self._links.say_goodbye() and self._machine.deliver_all()
             await asyncio.sleep(_GOODBYE_POLL_S)
 
     @contextlib.contextmanager

@@ -79,6 +79,12 @@ class Closing:
         self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
         self.examine(self.resume_wait_ticks)
 
+    def give_up_order(self) -> bool:
+        """Has deliveries wait for older ones no longer. Says whether they have all been made."""
+        self.order_wait_ticks = dict.fromkeys(self.order_wait_ticks, 0)
+        self.examine(self._deliveries)
+        return not any(vertex.held for vertex in self._deliveries)
+
     def note_resumed(self, generation: Generation, switch: str) -> None:
         """Passes on that a switch has sent its buffered packets on. The ports may be waiting for that."""
         if switch not in generation.resumed:

@@ -327,6 +327,11 @@ class NodeMachine:
         self._traffic.unstamped = False
         self._closing.tick()
 
+    def deliver_all(self) -> bool:
+        """For an endpoint that has had its last packet. To be called until it says that it holds none."""
+        self._closing.account()
+        return self._closing.give_up_order()
+
     def next_turn(self) -> None:
         """Goes on with long work. To be called while `needs_turn`, with a look at the links between."""
         self._closing.next_turn()

@@ -8,6 +8,8 @@ One that traffic cannot leave so, such as the host of an only copy, is put under
 move. One that flows cannot do without, such as a rack's only switch, waits for the operator's leave to drop.
 """
 
+import math
+from collections import defaultdict
 from dataclasses import replace
 
 from tasuki.forwarding import Phase
@@ -107,17 +109,30 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
     """End the boots of a few of a machine's racks that are in use, and of all that are not.
 
     What a rack's hosts send waits until it has new routes, and those take longer the more there are to lay.
+    Packets for it may wait at their own rack meanwhile, and so may those of a flip. They would end with that
+    rack. So a deployment's racks go one at a time, and once its routes are at rest.
     """
-    state = situation.state
-    in_use = {port.endpoint for release in state.releases.values() for port in release.chain.service.ports}
-    racks = []
+    state, policy = situation.state, situation.policy
+    users: dict[str, set[str]] = defaultdict(set)
+    for release in state.releases.values():
+        for port in release.chain.service.ports:
+            users[port.endpoint].add(release.chain.name)
+    recently_s = situation.now_s - policy.rack_restarts_within_s
+    away = [
+        name for name in state.nodes.restarting if situation.observed.down.get(name, math.inf) > recently_s
+    ]
+    busy = set[str]().union(*(users[name] for name in away))
+    if situation.now_s < machine.changed_s + policy.settle_after_restarts_s:
+        for deployment in state.deployments.values():
+            if sum(each.stage is not Stage.CLOSED for each in state.generations_of(deployment.id)) > 1:
+                busy.add(deployment.name)
+    room = policy.racks_at_once - sum(bool(users[name]) for name in away)
     for name, boot in sorted(machine.outdated.items()):
-        if state.node(name).boot == boot and not state.node(name).is_restarting:
-            racks.append(name)
-    waiting = [name for name in racks if name in in_use][situation.policy.racks_at_once :]
-    for name in racks:
-        if name not in waiting:
-            situation.update_node(name, ended_boot=state.node(name).boot)
+        is_due = state.node(name).boot == boot and not state.node(name).is_restarting
+        if is_due and (not users[name] or (room > 0 and busy.isdisjoint(users[name]))):
+            situation.update_node(name, ended_boot=boot)
+            busy |= users[name]
+            room -= bool(users[name])
 
 
 def awaiting_a_rack(situation: Situation) -> set[str]:
