@@ -11,3 +11,6 @@ one goes by [its age](bug-a-late-repeat-made-a-write-twice.md).
 **Test.** `test_a_repeated_write_does_not_go_into_the_next…` in `tests/control/test_submitting.py`.
 
 **Cost.** None.
+
+**Mended again.** A tester of this fix got a repeat of 40 s through, once version 1's record was gone, or by the rounding of its age.
+A deployment is now dated by its oldest kept version, and an age has a margin of 3 s.

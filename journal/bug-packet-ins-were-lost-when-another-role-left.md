@@ -12,3 +12,6 @@ has run out of room.
 **Test.** `test_a_primary_gets_every_packet_in…` and `test_what_streams_share…` in `tests/p4runtime/test_side_by_side.py`.
 
 **Cost.** A primary that stops reading delays the other roles' packet-ins by 0.25 s, once.
+
+**Mended again.** A tester of this fix found that a steadily slow primary was waited for again and again, so a prompt one lost 7%.
+The 0.25 s now count from when its queue was last empty (`test_a_primary_that_stays_behind…`).

@@ -348,9 +348,10 @@ async def test_a_repeat_that_is_older_than_the_receipts_is_not_made_again(app):
         return (await app.http.post(f"{PATH}/entries", json=document, headers=headers)).status_code
 
     await app.put(PLAIN.keys(route(1, 0)))
-    assert await repeat("before there was this deployment", 1) == 503
     state = app.leader.state
     ((key, version),) = state.versions.items()
+    state.versions[key] = replace(version, acknowledged_s=version.acknowledged_s - 31)
+    assert await repeat("just before there was this deployment", 1) == 503
     state.versions[key] = replace(version, acknowledged_s=0.0)
     assert await repeat("first", 11) == 200
     for value in range(KEPT_RECEIPTS):

@@ -6,12 +6,14 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 from finsy.proto import gnmi, p4r
 
+from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import Controllers
-from tests.p4runtime.test_externs import SECOND_NS, findings, members_of, turning_on
+from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import TO_CONTROLLER
 from tests.p4runtime.test_truthfulness import HOST, cell, with_key
@@ -178,3 +180,47 @@ def test_the_ports_that_are_up_are_those_of_the_version_that_serves(switch):
     get = controller._channel.unary_unary("/gnmi.gNMI/Get", response_deserializer=gnmi.GetResponse.FromString)
     (found,) = get(gnmi.GetRequest(path=[{}]).SerializeToString(), **controller.options).notification
     assert {each.path.elem[1].key["name"] for each in found.update} == {"port1", "port2"}
+
+
+def test_rates_that_only_the_serving_version_has_can_be_taken_away(new_switch):
+    rated = externs.host(1, meter_config=externs.bursts(0, 0))
+    switch = new_switch(entries={"table_entries": [rated]}, **externs.KEYS)
+    switch.rig.client.pause(switch.name)
+    held = {"table_entries": [externs.host(1), rated | externs.host(2)]}
+    switch.rig.client.apply(switch.name, document(switch.vni, entries=held, **externs.KEYS))
+    assert switch.primary().write((MODIFY, p4r.DirectMeterEntry(table_entry=key_of(1)))) == ["OK"]
+    assert row_colours(switch, 1, 1) == [externs.GREEN]
+
+
+def test_a_primary_that_stays_behind_is_waited_for_only_once(monkeypatch):
+    clock_s = [100.0]
+    monkeypatch.setattr(streams, "time", SimpleNamespace(monotonic=lambda: clock_s[0]))
+    slow, fetch = streams.Controller(None), [p4r.StreamMessageResponse()] * streams.MOST_QUEUED
+    slow.offer(fetch)
+    assert slow.is_catching_up
+    clock_s[0] += 1
+    slow._responses.popleft()
+    slow.offer(fetch)
+    assert not slow.is_catching_up
+
+
+def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_at_the_next(tmp_path):
+    def batch(value: int) -> tuple:
+        return (MODIFY, exact("hosts", 1, action("forward", value))), (MODIFY, cell(value))
+
+    with running_rig(tmp_path) as rig, ExitStack() as stack, ThreadPoolExecutor() as pool:
+        switch = deployed(rig, stack)
+        first, hosts = switch.primary(), rig.client.deployment(switch.name).hosts
+        first.write((INSERT, HOST))
+        leader = rig.client.cluster().leader
+        rig.cluster.signal(signal.SIGSTOP, *hosts)  # So its entries are stored, and never live.
+        pool.submit(with_key(first, "first").write, *batch(1))
+        eventually(lambda: first.read(exact("hosts", 1))[0].action.action.params[0].value == b"\1")
+        rig.cluster.signal(signal.SIGKILL, leader)
+        rig.cluster.signal(signal.SIGCONT, *hosts)
+        controller = switch.primary()
+        later = pool.submit(controller.write, *batch(2))
+        wait([later], timeout=3)
+        assert with_key(controller, "first").write(*batch(1)) == later.result() == ["OK", "OK"]
+        row, register = controller.read(exact("hosts", 1), cell(0))
+        assert row.action.action.params[0].value == register.data.bitstring

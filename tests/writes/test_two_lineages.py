@@ -46,3 +46,13 @@ def test_a_rated_row_gets_a_cell_that_is_free_in_each_version():
     write(schema, [held, serving], (INSERT, rated(2)))
     rates = serving.spaces[Space(Kind.ROW, schema.tables["ingress.hosts"].rates_table)]
     assert len({p4.cell_in(items.calls_in(value)[0]) for value in rates.values()}) == 2
+
+
+def test_a_members_write_gives_the_serving_version_none_of_the_held_ones_rows():
+    (_, schema), serving, held = selecting(), Contents(), Contents()
+    write(schema, [held], (INSERT, member(11)), (INSERT, group(1)), (INSERT, row(1)))
+    write(schema, [held, serving], (MODIFY, member(22)))
+    assert not View(schema, serving).entries(["table"]).of("table").rows
+    write(schema, [held, serving], (INSERT, row(2)), (MODIFY, member(33)))
+    (written,) = View(schema, serving).entries(["table"]).of("table").rows
+    assert (written.match, written.calls) == (row(2).match, (member(33).call,))

@@ -178,6 +178,10 @@ class Entries:
         writes.note_progress(repeatable, progress, time.monotonic())
         await self._wait(writes, live=0)
 
+    def has_cut_short(self, deployment: Deployment) -> bool:
+        """Say whether an earlier leader wrote the entries of a request that has yet to set its cells."""
+        return bool(self._writer.deployment(deployment.id).cut_short)
+
     def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:
         """Raise if a request's key is another's."""
         self._writer.deployment(deployment.id).earlier_answer(repeatable, ())

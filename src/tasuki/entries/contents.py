@@ -316,7 +316,7 @@ class Transaction:
         if cell is None:
             return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full, at {rates.max_size}")
         body = Body((), items.pack_calls(p4.direct_rate_row(row_id, config, cell).calls))
-        return self._set(space, key, order, items.encode_body(body))
+        return self.set(space, key, order, items.encode_body(body))
 
     def _apply_to_item(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
         space, key, body = update.space, update.key, update.body
@@ -335,15 +335,15 @@ class Transaction:
                 return Rejection(Code.FAILED_PRECONDITION, f"that {_NOUNS[space.kind]} of {space} is in use")
             self.put(space, key, None)
             return None
-        return self._set(space, key, order if old is None else items.order_in(old), body)
+        return self.set(space, key, order if old is None else items.order_in(old), body)
 
     def refresh_next(self) -> Rejection | None:
         """Give one of the `stale` items the calls that its sources have now."""
         space, key = self.stale.pop()
         value = self.contents.spaces[space][key]
-        return self._set(space, key, items.order_in(value), items.body_in(value))
+        return self.set(space, key, items.order_in(value), items.body_in(value))
 
-    def _set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
+    def set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
         """Set an item, with the calls of its sources. Those that take their calls from it become stale."""
         if items.sources_in(body):
             resolved = self._with_calls_of_sources(items.decode_shallow(body))

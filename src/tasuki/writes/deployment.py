@@ -6,6 +6,8 @@ from collections import defaultdict, deque
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from tasuki.digests import digest
 from tasuki.entries import (
     CarryOver,
@@ -72,6 +74,8 @@ class Write:
     repeatable: Repeatable | None = None
     places: Sequence[int] | None = None
     progress: bytes = b""
+    leaves_cells: bool = False
+    """Its request goes on to set counters or registers."""
     is_a_trial: bool = False
 
 
@@ -126,6 +130,8 @@ class DeploymentWrites:
         self.catalogs: dict[str, Catalog] = {}
         self.writes: defaultdict[int, int] = defaultdict(int, stored.head.writes)
         self._latest_origin = 0
+        self.cut_short = {key for key, each in stored.receipts.items() if each.leaves_cells}
+        """The keys of the requests that an earlier leader left between their entries and their cells."""
         self._receipts = stored.receipts
         self._progress_noted_s = {key: 0.0 for key, each in stored.receipts.items() if not each.revision}
         """When `note_progress` last kept each receipt, oldest first, or 0 if in an earlier term."""
@@ -476,13 +482,15 @@ class DeploymentWrites:
             self.written_bytes += transaction.size_bytes
             for lineage in changes.keys() & self._opened.keys() if transaction.unlogged_bytes else ():
                 self.logs[lineage].unlogged_bytes += transaction.unlogged_bytes
-            self._note_timed_rows(revision, changes[latest.build.lineage])
+            self._note_timed_rows(revision, changes.get(latest.build.lineage, {}))
             self.writes[log.origin_of(latest.build.lineage)] += 1
             if write.repeatable:
                 receipt = Receipt.of(
                     write.repeatable.request, latest.version, revision, rejections, write.progress
                 )
-                self._keep_receipt(write.repeatable.key, receipt)
+                self._keep_receipt(
+                    write.repeatable.key, structs.replace(receipt, leaves_cells=write.leaves_cells)
+                )
         return Written(latest.version, self.revision, rejections, write.progress)
 
     def earlier_answer(
@@ -522,10 +530,12 @@ class DeploymentWrites:
 
     def _keep_receipt(self, key: str, receipt: Receipt) -> None:
         self._receipts[key] = receipt
+        self.cut_short.discard(key)
         self._to_store[log.receipt_key(self.id, key)] = encode(receipt)
 
     def _forget_receipt(self, key: str) -> None:
         del self._receipts[key]
+        self.cut_short.discard(key)
         self.forgotten_s = math.inf
         self._to_store[log.receipt_key(self.id, key)] = None
 

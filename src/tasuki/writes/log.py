@@ -181,6 +181,7 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rejections: Mapping[int, Rejection]
     progress: bytes = b""
     packed_codes: bytes = b""
+    leaves_cells: bool = False
 
     @classmethod
     def of(

@@ -1,6 +1,6 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
-from collections.abc import Container, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from tasuki.entries import (
@@ -17,7 +17,7 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
-from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, value_of
+from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
@@ -72,8 +72,8 @@ class JointTransaction:
     """An update is judged by the latest version's entries. What it does there is then done to the others'.
 
     So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
-    Each lineage keeps its own rows sound: they follow a member or a group that changes, keep one that is
-    deleted, and do not share a cell of a direct meter.
+    Each lineage keeps its own rows: they follow its own members and groups, keep one that is deleted, and do
+    not share a cell of a direct meter.
 
     `size_bytes` is what its changes take in the log and on a switch, and `unlogged_bytes` the part of that
     which the log does not show: lists of calls, and the padding of rows.
@@ -86,8 +86,6 @@ class JointTransaction:
         self._transactions = {version.lineage: Transaction(version.contents) for version in others}
         self._transactions[latest.lineage] = self._own
         self._differs: dict[tuple[Version, Space], bool] = {}
-        self._stale: dict[tuple[Transaction, Space, bytes], None] = {}
-        """The other lineages' users of what an update has changed, but for those that it has changed too."""
         self._step = Step(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
         self.size_bytes = self.unlogged_bytes = 0
@@ -103,16 +101,12 @@ class JointTransaction:
         rejection = own.apply(update, self._latest.schema, order)
         if rejection is None and update.space in SESSION_SPACES:
             self._log_in_both_pipelines(update)
-        own_rates = self._with_own_rates(update) if rejection is None else {}
-        outcomes = (each.apply_rates(update, schema, order) for each, schema in own_rates.items())
-        rejection = rejection or next(filter(None, outcomes), None)
+        rejection = rejection or self._repeat(own.steps[done:], update, order)
         if self._step.is_full_after(update.body) or len(own.stale) > _ITEMS_IN_A_STEP:
             yield
         while rejection is None:
             steps, done = own.steps[done:], len(own.steps)
-            rejection = (self._repeat(steps, update, own_rates) if self._others else None) or self._weigh(
-                steps
-            )
+            rejection = self._require_fit(steps) or self._weigh(steps)
             if rejection or not own.stale:
                 break
             if self._step.is_full_after(*own.steps[-1][2:]):
@@ -121,9 +115,8 @@ class JointTransaction:
             rejection = _TOO_MANY if is_too_many else own.refresh_next()
         if own.steps and self._step.is_full_after(*own.steps[-1][2:]):
             yield
-        if self._stale and not rejection:
+        if self._others and not rejection:
             rejection = yield from self._refresh_others()
-        self._stale.clear()
         if rows_before and not rejection:
             rejection = _take_room(rows_before, update.key)
         for transaction, mark in zip(self._transactions.values(), marks, strict=True):
@@ -198,8 +191,6 @@ class JointTransaction:
         return found
 
     def _refresh_others(self) -> Generator[None, None, Rejection | None]:
-        for transaction, space, key in self._stale:
-            transaction.stale.append((space, key))
         for transaction in self._transactions.values():
             while transaction.stale:
                 done = len(transaction.steps)
@@ -211,28 +202,52 @@ class JointTransaction:
                     yield
         return None
 
-    def _copy(self, transaction: Transaction, space: Space, key: bytes, value: bytes | None) -> None:
-        if value is None and transaction.contents.is_in_use(space, key):
-            return
-        old, users = transaction.contents.get(space, key), transaction.contents.users_of(space, key)
-        transaction.put(space, key, value_of(order_in(old), body_in(value)) if old and value else value)
-        self._stale.pop((transaction, space, key), None)
-        self._stale.update(dict.fromkeys((transaction, *user) for user in users))
-
-    def _repeat(
-        self, steps: Iterable[_Step], update: CheckedUpdate, own_rates: Container[Transaction]
+    def _copy(
+        self, transaction: Transaction, space: Space, key: bytes, value: bytes | None
     ) -> Rejection | None:
+        """Give another lineage an item, and any member or group that it names and that lineage lacks."""
+        contents = transaction.contents
+        if value is None:
+            if not contents.is_in_use(space, key):
+                transaction.put(space, key, None)
+            return None
+        for source in sources_in(body_in(value)):
+            if contents.get(source.space, source.key) is None:
+                lacking = self._own.contents.get(source.space, source.key)
+                if rejection := self._copy(transaction, source.space, source.key, lacking):
+                    return rejection
+        return transaction.set(space, key, order_in(contents.get(space, key) or value), body_in(value))
+
+    def _repeat(self, steps: Iterable[_Step], update: CheckedUpdate, order: int) -> Rejection | None:
+        """Do an update's own steps to the other lineages. What follows from them is each one's own matter."""
+        if not self._others:
+            return None
+        own_rates = self._with_own_rates(update)
+        for transaction, schema in own_rates.items():
+            has_the_row = not update.sets_only_rates or transaction.contents.get(update.space, update.key)
+            if has_the_row and (rejection := transaction.apply_rates(update, schema, order)):
+                return rejection
         for space, key, _, value in steps:
-            have_done_it = own_rates if space != update.space else ()
+            have_done_it = own_rates if space != update.space else {}
             passed_over = self._with_other_rows(space) if value is None else {}
             if (version := passed_over.get(self._latest.lineage)) is not None:
                 why = f"it does not fit {version.label}: the table has other keys, or const entries"
                 return Rejection(Code.FAILED_PRECONDITION, why)
             for lineage, transaction in self._transactions.items():
-                if not (transaction is self._own or transaction in have_done_it or lineage in passed_over):
-                    self._copy(transaction, space, key, value)
+                is_done = transaction is self._own or transaction in have_done_it or lineage in passed_over
+                if not is_done and (rejection := self._copy(transaction, space, key, value)):
+                    return rejection
+        return None
+
+    def _require_fit(self, steps: Iterable[_Step]) -> Rejection | None:
+        """Reject the latest lineage's steps if another version has such an item, and could not hold it."""
+        for space, key, _, value in steps if self._others else ():
             for version in self._others:
-                if value is not None and (rejection := self._why_unfit(version, space, key, value)):
+                if (
+                    value
+                    and version.contents.get(space, key)
+                    and (rejection := self._why_unfit(version, space, key, value))
+                ):
                     return rejection
         return None
 

@@ -8,17 +8,20 @@ no client hears of a write before its save has returned. Even a rejection waits 
 a write that is still on its way, or come from a leader that has been deposed.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Situation, buffers_begun_packets, version_key
+from tasuki.rollout import Situation, buffers_begun_packets
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
 
 LONGEST_WAIT_S = 30.0
+_AGE_MARGIN_S = 3.0
+"""A repeat's age is rounded, and does not count its way here."""
 HISTORY_S = 30.0
 """For how long old rows are kept for packets on their way. A leader keeps those with no route for 20 s."""
 
@@ -130,11 +133,11 @@ class Writer:
 
     def may_have_forgotten(self, deployment: str, age_s: float) -> bool:
         """Say whether the receipt of a write that was first sent so long ago may be gone."""
-        if age_s <= self._history_s:
+        if not age_s or age_s + _AGE_MARGIN_S <= self._history_s:
             return False
-        sent_s = self._situation.now_s - age_s
-        first = self._situation.state.versions.get(version_key(deployment, 1))
-        is_newer = first is not None and first.acknowledged_s > sent_s  # It may have gone to a predecessor.
+        sent_s, versions = self._situation.now_s - age_s - _AGE_MARGIN_S, self._situation.state.versions
+        known_s = (each.acknowledged_s for each in versions.values() if each.deployment == deployment)
+        is_newer = min(known_s, default=math.inf) > sent_s  # It may have gone to a predecessor.
         return is_newer or self.deployment(deployment).forgotten_s > sent_s + self._history_s
 
     # Events

@@ -150,6 +150,8 @@ async def _write_once(
             batch = await _edit_program(switch, request, updates, batch, repeatable)
         await _check_before(switch, batch)
         batch.stop_if_atomic()
+        if batch.gives_cells_values:
+            await switch.wait_for_what_was_cut_short()
     async with contextlib.AsyncExitStack() as turns:
         if batch.gives_cells_values:
             await arrays.clear_counters_if_due(switch.leader, switch.deployment)
@@ -183,7 +185,10 @@ async def _carry_out(
         batch.follow(earlier)
     else:
         progress = batch.progress(is_done=is_only_entries)
-        await _write_entries(switch, batch, Write((), repeatable=repeatable, progress=progress))
+        leaves_cells = batch.gives_cells_values and not is_only_entries
+        await _write_entries(
+            switch, batch, Write((), repeatable=repeatable, progress=progress, leaves_cells=leaves_cells)
+        )
     batch.stop_if_atomic()
 
     await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})

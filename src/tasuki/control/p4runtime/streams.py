@@ -57,7 +57,7 @@ class Controller:
         self.packets_out: asyncio.Queue[tuple[int, bytes | None]] = asyncio.Queue(MOST_QUEUED)
         """Each with its number. One that was rejected has no frame."""
         self._confirmation: p4r.StreamMessageResponse | None = None
-        self._full_since_s = 0.0
+        self._behind_since_s = 0.0
         self._is_owed_standing = False
         self._responses: deque[p4r.StreamMessageResponse] = deque()
         self._has_news = asyncio.Event()
@@ -70,14 +70,15 @@ class Controller:
 
     @property
     def is_catching_up(self) -> bool:
-        """Whether it has only just run out of room, and so may be reading as fast as packets come."""
-        return not self.has_room and time.monotonic() < self._full_since_s + _CATCH_UP_WITHIN_S
+        """Whether it lacks room and has only just had nothing to read, so it may be fast enough."""
+        return not self.has_room and time.monotonic() < self._behind_since_s + _CATCH_UP_WITHIN_S
 
     def offer(self, responses: Iterable[p4r.StreamMessageResponse]) -> None:
         """Queue some messages, unless the controller is too far behind."""
         if self.has_room:
+            if not self._responses:
+                self._behind_since_s = time.monotonic()
             self._responses.extend(responses)
-            self._full_since_s = time.monotonic()
             self._wake()
 
     def tell_standing(self) -> None:

@@ -197,6 +197,13 @@ class Switch:
             self.require_access()
         arbiter.require_primary(request)
 
+    async def wait_for_what_was_cut_short(self) -> None:
+        """A batch that the last leader left half done keeps its turn, for as long as it may be repeated."""
+        deadline_s = self.leader.began_s + RETURN_WITHIN_S
+        while time.monotonic() < deadline_s and self.leader.entries.has_cut_short(self.deployment):
+            await asyncio.sleep(_POLL_S)
+            self.require_access()
+
     def require_access(self) -> None:
         """Raise if a call that has lasted may not go on: its leader, its token or its deployment has gone."""
         if self.context.server.leader is not self.leader:
