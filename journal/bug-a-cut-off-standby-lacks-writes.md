@@ -7,7 +7,11 @@ events in the simulator, in 4 of 150 partitions: an owner that has been replaced
 **Cause.** The standby stands in for a silent owner, and the owner goes on without a silent standby. So in a partition both may run, and an owner that
 falls silent after their route has broken has writes that nobody else has.
 
-**Why there is no fix.** A switch without power, and one that is cut off, look the same from outside: silent. Take an owner and a standby that each
+**What can still be mended.** A tester of the fixes for registers killed the one leaf that relays the owner's writes, with no leader. Other leaves still
+joined owner and standby, and 200 later writes were lost when the owner was paused. The writes have one route and no backup, while the witness's route stays
+alive. They could go by that one, and nobody has tried yet. The test below is this case. The argument that follows covers neither it nor a replaced owner that still runs.
+
+**Why a true partition has no fix.** A switch without power, and one that is cut off, look the same from outside: silent. Take an owner and a standby that each
 hear nothing of the other, and a packet for each.
 
 - If the other has crashed, the packet has a path, and the brief forbids dropping it. So each must run its packet, and with no leader too.

@@ -10,3 +10,6 @@ killed came back empty, and not with its presets.
 **Test.** `test_a_register_keeps_its_presets_through_versions_that_only_declare_it` in `tests/control/test_builds.py`.
 
 **Cost.** A stored build has the new field `unused_presets`.
+
+**Mended again.** The same tester gave presets to a register while it was only declared, and it later began at zero. A build now keeps
+such a register too (`test_presets_that_a_register_is_given…`).

@@ -88,10 +88,26 @@ def test_a_register_keeps_its_presets_through_an_edit_that_gives_none():
     assert second.build.banks == first.build.banks
 
 
-def test_a_register_keeps_its_presets_through_versions_that_only_declare_it():
-    first, idle = compiled(preset(deployment(10), 5)), deployment(10)
-    for action in idle["program"]["actions"]:
+def only_declaring() -> dict:
+    document = deployment(10)
+    for action in document["program"]["actions"]:
         action["primitives"] = [each for each in action["primitives"] if "register" not in each["op"]]
+    return document
+
+
+def test_presets_that_a_register_is_given_while_it_is_only_declared_start_it():
+    again = compiled(deployment(10), compiled(preset(only_declaring(), 5), compiled(deployment(10))))
+    assert any(p4.presets_in_bank(again.blobs[bank]) for bank in again.build.banks)
+
+
+def test_the_cells_that_unused_registers_keep_are_bounded(monkeypatch):
+    monkeypatch.setattr("tasuki.control.builds.MOST_UNUSED_REGISTER_BYTES", 8, raising=False)
+    (reason,) = compiled(only_declaring(), compiled(deployment(10))).reasons
+    assert reason.subjects == ("ingress.latest",)
+
+
+def test_a_register_keeps_its_presets_through_versions_that_only_declare_it():
+    first, idle = compiled(preset(deployment(10), 5)), only_declaring()
     second = compiled(idle, first)
     assert second.build.unused_registers
     again = compiled(deployment(10), compiled(idle, second))

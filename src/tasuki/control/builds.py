@@ -14,7 +14,7 @@ from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.entries.groups import check_groups
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import Register, preset_of
+from tasuki.forwarding import Register, cell_words, preset_of
 from tasuki.p4 import (
     FAN_OUT_TABLES,
     Entries,
@@ -59,6 +59,8 @@ class Target(Protocol):
 
 TargetCompiler = Callable[[Program], Target]
 """What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
+
+MOST_UNUSED_REGISTER_BYTES = 64 << 20
 
 
 def blobs_needed(job: CompileJob) -> set[str]:
@@ -121,6 +123,8 @@ def compile_version(
     shapes = [shape for segment in result.segments for shape in segment.registers]
     registers = {shape: _register(job, shape, entries.presets.get(shape.name)) for shape in shapes}
     unused = _unused_registers(job, program, entries, shapes)
+    if refusal := _refuse_if_too_large(unused):
+        return refusal
     kept_presets = _earlier_presets(job, blobs, {register.id for register in (*registers.values(), *unused)})
     entries = replace(entries, presets={**kept_presets, **entries.presets})
     idle = {each.name: entries.presets[each.name] for each in unused if each.name in entries.presets}
@@ -288,13 +292,27 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
 def _unused_registers(
     job: CompileJob, program: Program, entries: Entries, used: Sequence[RegisterShape]
 ) -> tuple[Register, ...]:
-    """List the earlier builds' registers that a program still declares, and no longer uses."""
+    """List the registers that a program declares and does not use, if they have cells or presets."""
     earlier, unused = {register.id for build in job.earlier for register in build.registers}, []
     for name, array in sorted(program.arrays.items()):
         shape = RegisterShape(name, array.bits, array.size)
         if array.kind == "register" and not is_added(name) and shape not in used:
             unused.append(_register(job, shape, entries.presets.get(name)))
-    return tuple(register for register in unused if register.id in earlier)
+    return tuple(register for register in unused if register.id in earlier or register.has_presets)
+
+
+def _refuse_if_too_large(unused: Sequence[Register]) -> Refusal | None:
+    """No switch's room bounds these, and the leader keeps their cells."""
+    size_bytes = sum(register.size * cell_words(register.width_bits) * 8 for register in unused)
+    if size_bytes <= MOST_UNUSED_REGISTER_BYTES:
+        return None
+    names = tuple(register.name for register in unused)
+    message = f"Its {len(names)} registers that no table uses would keep {size_bytes >> 20} MiB of cells."
+    remedy = "Stop declaring those whose cells are no longer needed."
+    reason = Reason(
+        "registers", message, size_bytes, MOST_UNUSED_REGISTER_BYTES, subjects=names, remedy=remedy
+    )
+    return Refusal((reason,))
 
 
 def _earlier_presets(
