@@ -9,7 +9,8 @@ anyone's, and need not pass this node at all. So it tells its machine's supervis
 notice of all that it hears, and sends that to every endpoint.
 
 Reports of packets that have grown too large go the same way, also to switches: see
-`tasuki.emulator.node.grown`.
+`tasuki.emulator.node.grown`. The port number of a machine's first switch is its supervisor's, whose process
+probe passes such reports on. That switch never binds the port, not even while it is free in an upgrade.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ import functools
 import socket
 import struct
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -32,12 +34,13 @@ EVERY_DEPLOYMENT = ""
 _NOTICE = struct.Struct("!ddB")
 # In place of a severity, for a `GrownPacket`: its numbers, and then its deployment.
 _GROWN, _GROWN_HEAD = 0xFF, struct.Struct("!IQII")
-_LARGEST_DATAGRAM_BYTES = 1024
+LARGEST_NOTICE_BYTES = 1024
 _BUFFER_BYTES = 4 << 20
 # An older notice is taken for a replay. This leaves room for clocks that differ.
 _GOOD_FOR_S = 10.0
 _MOST_AT_ONCE = 1024
 _RELAY_EVERY_S = 0.08
+_FORWARD_AGAIN_S = 0.01
 
 
 class Severity(enum.IntEnum):
@@ -97,9 +100,10 @@ def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
 def notice_socket(directory: Directory, node: str) -> socket.socket:
     """Returns the socket in which a node's notices wait until they are taken."""
     address = directory.nodes[node].link
-    sock = _new_socket(address.family)
+    is_the_supervisors = address == directory.nodes[node].process_probe
+    sock = _new_socket(socket.AF_UNIX if is_the_supervisors else address.family)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
-    sock.bind((address.host, address.port))
+    sock.bind(_first_node_name(address) if is_the_supervisors else (address.host, address.port))
     return sock
 
 
@@ -107,7 +111,7 @@ def take_notices(directory: Directory, sock: socket.socket) -> Notices:
     notices = Notices({}, [])
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
-            datagram = sock.recv(_LARGEST_DATAGRAM_BYTES)
+            datagram = sock.recv(LARGEST_NOTICE_BYTES)
             proof, notice = datagram[:PROOF_BYTES], datagram[PROOF_BYTES:]
             if len(notice) < _NOTICE.size:
                 continue
@@ -161,6 +165,40 @@ class OverloadRelay:
             endpoints = [name for name, addresses in directory.nodes.items() if addresses.vxlan]
             send_notice(directory, endpoints, EVERY_DEPLOYMENT, Severity.EXCESS, stood_s)
             self._next_send = self._loop.call_later(_RELAY_EVERY_S, self._send)
+
+
+class NoticeForwarder:
+    """Takes the notices that have come to a process probe's address to the node that they are meant for."""
+
+    def __init__(self, machine: Address) -> None:
+        self._name = _first_node_name(machine)
+        self._waiting: deque[bytes] = deque(maxlen=_MOST_AT_ONCE)
+        self._next_send: asyncio.TimerHandle | None = None
+
+    def close(self) -> None:
+        if self._next_send:
+            self._next_send.cancel()
+
+    def forward(self, datagram: bytes) -> None:
+        self._waiting.append(datagram)
+        if not self._next_send:
+            self._send()
+
+    def _send(self) -> None:
+        self._next_send = None
+        while self._waiting:
+            try:
+                _sender(socket.AF_UNIX).sendto(self._waiting[0], self._name)
+            except BlockingIOError:  # A local socket may hold as few as ten, whatever its buffer.
+                self._next_send = asyncio.get_running_loop().call_later(_FORWARD_AGAIN_S, self._send)
+                return
+            except OSError:
+                pass  # The node expects none.
+            self._waiting.popleft()
+
+
+def _first_node_name(machine: Address) -> str:
+    return f"\0tasuki-notices-{machine}"
 
 
 def _relay_name(machine: Address) -> str:

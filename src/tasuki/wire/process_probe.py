@@ -21,6 +21,7 @@ from pathlib import Path
 
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keyring import PROOF_BYTES, Keyring
+from tasuki.wire.overload import LARGEST_NOTICE_BYTES, NoticeForwarder
 
 LEAVE_SIGNAL = signal.SIGUSR2
 """From a supervisor to a node, which then says goodbye to its neighbours and ends."""
@@ -51,17 +52,20 @@ class ProcessProbe:
         self._keyring, self._pid_of = keyring, pid_of
         self._socket = socket.socket(address.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.bind((address.host, address.port))
+        self._notices = NoticeForwarder(address)
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._socket, self._answer)
 
     def close(self) -> None:
+        self._notices.close()
         self._loop.remove_reader(self._socket)
         self._socket.close()
 
     def _answer(self) -> None:
         seen: dict[int, ProcessState] = {}
         # All are read before any process is looked at, so that no answer is older than its question.
-        for (device_id, asked_at, _), asker in list(_receive(self._socket, self._keyring, b"asks")):
+        questions = list(_receive(self._socket, self._keyring, b"asks", self._notices.forward))
+        for (device_id, asked_at, _), asker in questions:
             if device_id not in seen:
                 seen[device_id] = _look_at(self._pid_of(device_id))
             report = _REPORT.pack(device_id, asked_at, seen[device_id])
@@ -126,12 +130,14 @@ def _send(sock: socket.socket, keyring: Keyring, role: bytes, report: bytes, to:
 
 
 def _receive(
-    sock: socket.socket, keyring: Keyring, role: bytes
+    sock: socket.socket, keyring: Keyring, role: bytes, on_longer: Callable[[bytes], None] | None = None
 ) -> Iterator[tuple[tuple[int, float, int], tuple[str, int]]]:
     """The waiting reports that prove the cluster's secret, each with its sender."""
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
-            datagram, sender = sock.recvfrom(_DATAGRAM_BYTES)
+            datagram, sender = sock.recvfrom(LARGEST_NOTICE_BYTES)
             report = datagram[: _REPORT.size]
-            if keyring.accepts(datagram[_REPORT.size :], b"process_probe", role, report):
+            if on_longer and len(datagram) > _DATAGRAM_BYTES:
+                on_longer(datagram)
+            elif keyring.accepts(datagram[_REPORT.size :], b"process_probe", role, report):
                 yield _REPORT.unpack(report), sender
