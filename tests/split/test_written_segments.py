@@ -232,6 +232,13 @@ def test_a_segment_clears_a_header_that_it_may_read_while_it_is_absent(whole, he
     assert any(p4.SetValid(header) in state.steps for state in last.parser.states.values())
 
 
+def test_so_does_the_first_of_a_plain_split_which_alone_has_the_programs_parser():
+    first = p4.load_segment(
+        split_plainly_at_random(reading_an_absent_header(), Random(0)).segments[0].program
+    )
+    assert p4.SetValid("extra") in first.parser.states[first.parser.start].steps
+
+
 @needs_simple_switch
 @pytest.mark.parametrize(("whole", "kind"), [(moving_options(), 2), (reading_an_absent_header(), 1)])
 def test_what_an_earlier_packet_left_on_simple_switch_neither_kills_nor_steers_a_segment(whole, kind):

@@ -118,7 +118,8 @@ class _Writer:
         Segments would otherwise disagree about how a frame parses. And to copy a stale varbit kills it.
         """
         flow = self._flow
-        names = {*flow.wire.edited, *read_while_absent(flow.wire, self._source)}
+        on_the_wire = replace(self._source, parser=flow.wire.parser, headers=flow.wire.headers)
+        names = {*flow.wire.edited, *read_while_absent(on_the_wire)}
         if copies := [header.name for header in self._scratch.headers.values() if header.has_varbit]:
             names.update(field.header for field in flow.parsed.varbits)
         return [*sorted(name for name in names if not flow.wire.headers[name].metadata), *copies]

@@ -103,13 +103,13 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     )
 
 
-def read_while_absent(wire: WireFormat, program: p4.Program) -> set[str]:
+def read_while_absent(program: p4.Program) -> set[str]:
     """Return the source's headers of which the parser may read a field before it has extracted them."""
-    program, found = replace(program, headers=wire.headers), set[str]()
-    surely_extracted = {wire.parser.start: frozenset[str]()}
-    pending = [wire.parser.start]
+    parser, found = program.parser, set[str]()
+    surely_extracted = {parser.start: frozenset[str]()}
+    pending = [parser.start]
     while pending:
-        state = wire.parser.states[pending.pop()]
+        state = parser.states[pending.pop()]
         present, read = set(surely_extracted[state.name]), set[p4.Field]()
         for step in state.steps:
             read.update(field for field in step_reads(step, program) if field.header not in present)

@@ -14,7 +14,15 @@ from itertools import count
 from tasuki import p4
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.split.naming import redirected
-from tasuki.split.parsing import PREFIX, SWITCH_HEADERS, checksum_fields, step_reads, step_writes, varbit_bits
+from tasuki.split.parsing import (
+    PREFIX,
+    SWITCH_HEADERS,
+    checksum_fields,
+    read_while_absent,
+    step_reads,
+    step_writes,
+    varbit_bits,
+)
 from tasuki.split.plain.liveness import LENGTH, PORT, Cut, Liveness
 from tasuki.split.plain.outline import NOTES, Outline, exits
 
@@ -202,6 +210,8 @@ class _Writer:
         """It first clears what an earlier packet left in the invalid headers whose fields are read."""
         headers, cut = self._source.headers, self._incoming
         live = {field.header for place in cut.resumes for field in self._liveness.live[place]}
+        if not self._first:  # Only the first segment runs the source's parser.
+            live |= read_while_absent(self._source)
         steps: list[p4.ParserStep] = []
         for name in sorted(name for name in live & headers.keys() if not headers[name].metadata):
             steps += [p4.SetValid(name), p4.SetInvalid(name)]
