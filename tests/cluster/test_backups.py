@@ -21,6 +21,7 @@ from tasuki.store import read_backup
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
 from tests.live.test_fabric_changes import pods
+from tests.rollout.scenario import Scenario
 from tests.support.cluster import FABRIC, RACKS, Rig, body, entries, running_rig
 from tests.support.streams import patient_client, running_machines
 from tests.support.waiting import eventually
@@ -80,6 +81,17 @@ def test_a_store_that_was_lost_replaces_no_good_backup(tmp_path):
         assert store(rig, "restore", file, "--yes").returncode == 0
         rig.clear()
         assert store(rig, "backup", file).returncode == 0
+
+
+@pytest.mark.xfail(reason="A store has no identity, only a serial.", raises=AssertionError, strict=True)
+def test_nor_does_a_new_store_that_is_in_use_and_has_counted_further(rig, tmp_path):
+    store(rig, "backup", tmp_path / "file").check_returncode()
+    earlier, another = read_backup(tmp_path / "file"), Scenario()
+    another.deploy("a", "x")
+    new = another.leader.state.draft()
+    new.serial = recovery.state_of(earlier).serial + 1
+    values = schema.migration({}) | ledger.changes(State(), new)
+    assert recovery.is_behind(replace(earlier, values=values), earlier)
 
 
 def test_a_blank_store_is_behind_a_backup_however_far_it_has_counted(rig, tmp_path):

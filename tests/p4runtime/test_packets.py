@@ -6,7 +6,15 @@ import grpc
 import pytest
 from finsy.proto import p4r
 
-from tasuki.forwarding.cpu_port import MOST_PPS, MOST_WAITING, OVER_RATE, UNREAD, ControllerQueue, PacketsIn
+from tasuki.forwarding.cpu_port import (
+    LONGEST_WAIT_S,
+    MOST_PPS,
+    MOST_WAITING,
+    OVER_RATE,
+    UNREAD,
+    ControllerQueue,
+    PacketsIn,
+)
 from tasuki.forwarding.packets import record
 from tasuki.wire.p4runtime.calls import LARGEST_MESSAGE_BYTES
 from tests.support.p4runtime import CPU_PORT, INSERT, action, exact, frame
@@ -75,6 +83,25 @@ def test_a_controller_that_stops_reading_loses_only_its_own_packets(switch, new_
     assert reading.receive().packet.payload == frame(9, mark=5)
     assert stalled.write((INSERT, exact("hosts", 1, action("forward", 2)))) == ["OK"]
     assert other.rig.client.deployment(other.name).drops == {}
+
+
+@pytest.mark.xfail(reason="Only the endpoint counts packet-ins, and these have left it.")
+def test_packet_ins_that_the_leader_holds_when_a_stream_ends_are_counted(switch):
+    controller, received = switch.primary(), 0
+    controller.write((INSERT, TO_CONTROLLER))
+
+    def has_backed_up():
+        switch.send(frame(9) + bytes(1200), 50)
+        return switch.rig.client.deployment(switch.name).drops.get(UNREAD)
+
+    eventually(has_backed_up)
+    controller.send(arbitration={"device_id": 2})  # That ends the stream. What was sent can still be read.
+    with pytest.raises(grpc.RpcError):
+        while True:
+            received += controller.receive().HasField("packet")
+    time.sleep(LONGEST_WAIT_S + 5)  # The endpoint's queue expires, and counts may be 5 s behind.
+    deployment = switch.rig.client.deployment(switch.name)
+    assert received + sum(deployment.drops.values()) >= deployment.delivered
 
 
 def test_a_queue_admits_its_rate_and_counts_the_rest_by_why():

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import intent
+from tasuki.rollout import intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
 from tests.rollout.test_late_ports import restarted_with_no_leader
@@ -78,3 +78,18 @@ def test_a_paused_deployment_is_rebuilt_in_the_room_of_the_version_that_waits():
     cluster.wiring.kill(host)
     cluster.wait(30)
     assert all_arrive(cluster)
+
+
+@pytest.mark.xfail(reason="Buffered packets are dropped only after the probes, new routes and two sweeps.")
+def test_the_first_drop_at_a_cut_is_counted_within_5_s():
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    switches = cluster.fabric.switches
+    pod = switches[cluster.fabric.neighbours[RACKS[0]][0]].domain
+    for link in cluster.fabric.links:
+        if (switches[link.a].domain == pod) != (switches[link.b].domain == pod):
+            cut_links(cluster, link.a, [link.b])
+    cluster.wiring.long_silent.update(switches)
+    send_across(cluster, 20)
+    idle(cluster, 5)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"]

@@ -8,6 +8,7 @@ import pytest
 from tasuki.emulator.device import compiling
 from tasuki.emulator.device.worker import Loader
 from tasuki.forwarding import Phase, Pipeline
+from tasuki.rollout import intent
 from tasuki.rollout.configs import MOST_BYTECODE_PPS, node_configs
 from tests.control.domain.rig import NODES, bank, line_routes, nodes_in_this_process, segment
 from tests.rollout.scenario import Scenario
@@ -67,3 +68,13 @@ def test_a_new_version_with_much_demand_awaits_it_and_a_repair_never_does(pps, w
     route = scene.leader.state.current(scene.deployment("a").id).routing.routes[0]
     scene.wiring.kill(route.path[route.runs[0]])
     assert not pending_routes_wait(scene)
+
+
+@pytest.mark.xfail(reason="New routes for the version that serves are all taken for a repair.", strict=True)
+def test_a_copy_that_a_drain_has_just_loaded_awaits_it_too():
+    scene = Scenario()
+    scene.deploy("a", "x", pps=MOST_BYTECODE_PPS, copies=1)
+    [[host]] = scene.leader.state.current("a").hosts
+    scene.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
+    scene.until(lambda: (pending := scene.leader.state.pending("a")) and host not in pending.hosts[0])
+    assert pending_routes_wait(scene)

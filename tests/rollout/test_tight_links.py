@@ -1,0 +1,87 @@
+"""Known issues where links are short of room. Each is in the README."""
+
+import pytest
+
+from tasuki.rollout import intent
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_partitions import idle, is_live, progress
+from tests.simulator.promises import BrokenPromiseError
+
+
+def deploy_on(cluster: Scenario, name: str, switch: str, blocks: int) -> None:
+    build, others = (
+        cluster.build(name, "x", copies=1, blocks=blocks),
+        cluster.fabric.switches.keys() - {switch},
+    )
+    cluster.acknowledge(name, build, cluster.propose(name, build, frozenset(others)))
+    cluster.settle()
+
+
+@pytest.mark.xfail(
+    reason="A version that flips without a spare copy adds its own load to the detour that would load it.",
+    raises=BrokenPromiseError,
+    strict=True,
+)
+def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_that_is_over():
+    """The way round m, by s, has room for `a` alone. That was enough when `b` was admitted."""
+    cluster = Scenario(fabric("wg9 gm9 me9 gs3 st3 te3 gz9 zy9 ym9", "zym", from_rack="w", to_rack="e"))
+    deploy_on(cluster, "a", "z", blocks=9)
+    assert cluster.submit("b", "x", blocks=9) is None
+    cluster.nodes_failed = True
+    cluster.wiring.kill("s")
+    cluster.until(lambda: is_live(cluster, "b"), within_s=60)
+    cluster.wiring.start("s")
+    cluster.settle()
+
+
+def slow_down(cluster: Scenario, switch: str, neighbour: str) -> None:
+    """From now on the link has credit for one batch a second."""
+    machine, due_s = cluster.wiring.processes[switch].machine, cluster.now_s
+    take = machine.take
+
+    def take_slowly(to: str, packet_credit_bytes: float) -> list:
+        nonlocal due_s
+        if to != neighbour:
+            return take(to, packet_credit_bytes)
+        if cluster.now_s < due_s:
+            return take(to, packet_credit_bytes, link_credit_bytes=0)
+        due_s = cluster.now_s + 1
+        return take(to, packet_credit_bytes, link_credit_bytes=1)
+
+    machine.take = take_slowly
+
+
+def with_a_deep_queue(packets: int = 40) -> Scenario:
+    """Packets of `a` wait for the link from h to m, which only forwards them. The way by s is idle."""
+    cluster = Scenario(fabric("wh9 hm9 me9 hs9 st9 te9", "wm", from_rack="w", to_rack="e"))
+    deploy_on(cluster, "a", "w", blocks=9)
+    slow_down(cluster, "h", "m")
+    for _ in range(packets):
+        send_across(cluster, 1)
+        idle(cluster, cluster.tick_s)
+    return cluster
+
+
+waits_for_the_queue = pytest.mark.xfail(
+    reason="Packets that wait for a link keep their routes, which must close before its switch is empty.",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@waits_for_the_queue
+def test_a_tenants_deep_queue_for_a_link_does_not_slow_a_drain():
+    cluster = with_a_deep_queue()
+    cluster.change(intent.request_maintenance, "m", ("m",), "operator", allow_drops=False)
+    idle(cluster, 10)
+    assert progress(cluster).state == "ready"
+
+
+@waits_for_the_queue
+def test_nor_does_it_slow_another_tenants_edit():
+    cluster = with_a_deep_queue()
+    assert cluster.submit("b", "x", copies=1, blocks=9) is None
+    idle(cluster, 10)
+    assert is_live(cluster, "b")
