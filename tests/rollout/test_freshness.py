@@ -36,6 +36,8 @@ class Term:
             if self.now_s == began_s + takes_s:
                 self.freshness.note_step(began_s, self.now_s, damage(uncounted, repair_ages_s))
             withheld.append(self.freshness.is_behind(self.now_s, allow_stale=True))
+            if self.now_s <= self.silent_since_s:  # With a controller, it is the same for every request.
+                assert self.freshness.is_behind(self.now_s) == withheld[-1]
         return withheld
 
 
