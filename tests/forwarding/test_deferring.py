@@ -132,6 +132,17 @@ def test_several_slow_deployments_hold_a_drain_up_no_longer_than_one():
     assert MOST_DEFERRED_S < switch.cpu_s < MOST_DEFERRED_S + 1
 
 
+def test_several_slow_deployments_take_turns_and_keep_the_links_waiting_no_longer_than_one():
+    switch = Switch()
+    switch.machine.runner(2, 0)._packet_s = PACKET_S
+    for tag in (SLOW, FAST):
+        switch.receive(tag, range(1000))
+    switch.finish()
+    for tag in (SLOW, FAST):
+        assert [number for each, number in switch.sent if each == tag] == list(range(1000))
+    assert {tag for tag, _ in switch.sent[1000:1100]} == {SLOW, FAST}
+
+
 def test_one_deployments_holds_leave_room_for_anothers():
     switch = Switch()
     switch.receive(SLOW, range(100))

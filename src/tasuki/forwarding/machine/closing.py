@@ -99,10 +99,21 @@ class Closing:
         vertices, self.releasing = list(self.releasing), {}
         if self._traffic.deferring:
             self.account()
+            self.releasing = self._left_for_later_turns(vertices)
+            vertices = [vertex for vertex in vertices if vertex not in self.releasing]
             # Entries share their segment's time, so each must go first in its turn.
             vertices = vertices[1:] + vertices[:1]
         self._traffic.time_deferrals()
         self.examine(vertices)
+
+    def _left_for_later_turns(self, vertices: list[Vertex]) -> dict[Vertex, None]:
+        """Deployments with deferred packets get a turn each, or links would wait for all of them at once."""
+        deferring = [vertex for vertex in vertices if vertex in self._traffic.deferring]
+        return {
+            vertex: None
+            for vertex in deferring
+            if vertex.generation.routes.deployment != deferring[0].generation.routes.deployment
+        }
 
     def receive_close(self, neighbour: str, vertex: Vertex, close: Close) -> None:
         generation = vertex.generation
