@@ -103,3 +103,288 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 - [Showing a tenant the packets that were really dropped](samples-of-real-drops.md)
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)
 - [Fabrics nobody had seen](fabrics-nobody-had-seen.md)
+
+## Bugs that are open
+
+Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
+
+- [A slow leader may never finish an edit](bug-a-slow-leader-never-finishes-an-edit.md)
+- [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
+- [A copy that a drain has just loaded can take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
+- [A flipped bit can spread to an etcd member that was long away](bug-flipped-bit-spreads-by-a-snapshot.md)
+- [A new store that has counted further replaces the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
+- [A restore can overload a link if a switch on a reserved detour is dead](bug-a-restore-overloads-a-second-detour.md)
+- [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
+- [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
+- [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
+- [Clearing millions of counters is one step of the leader](bug-clearing-millions-of-counters.md)
+- [Failures that still cost packets, or a true reason](bug-failures-that-still-cost-packets.md)
+- [On several machines, the store of a stopped cluster cannot be reached](bug-stopped-store-on-several-machines.md)
+- [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
+- [Packet-ins on their way to a controller are lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
+- [The first drop at a cut is counted late](bug-the-first-drop-at-a-cut-is-counted-late.md)
+- [Some refusals are needless](bug-some-refusals-are-needless.md)
+
+## Bugs that are mended
+
+Some of these name a part that is still open.
+
+- [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
+- [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
+- [A Write of 117 KB took gigabytes in the leader](bug-a-small-batch-filled-the-leader.md)
+- [A backup cleared the mark of excess](bug-a-backup-cleared-the-mark-of-excess.md)
+- [A backup's bid took the primary's rights away](bug-a-backup-took-the-primarys-rights.md)
+- [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
+- [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
+- [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
+- [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
+- [A closed relay kept its stream](bug-a-closed-relay-kept-its-stream.md)
+- [A command made its write twice, and undid a later one](bug-a-late-repeat-made-a-write-twice.md)
+- [A controller kept nodes that it could not reach](bug-a-controller-kept-nodes-that-it-could-not-reach.md)
+- [A copied varbit had no split](bug-a-copied-varbit-had-no-split.md)
+- [A count was answered OK and not set](bug-a-count-was-not-set-beside-a-failed-insert.md)
+- [A counter was read as 0, and a confirmed reset was undone, while a switch was paused](bug-counter-read-without-silent-copy.md)
+- [A dead owner kept stranded flows dark](bug-a-dead-owner-kept-stranded-flows-dark.md)
+- [A dead rack leaked a generation's route entries](bug-a-dead-rack-leaked-route-entries.md)
+- [A dead rack stopped every edit](bug-a-dead-rack-stopped-every-edit.md)
+- [A delete during a pause removed a const entry](bug-a-paused-delete-removed-a-const-entry.md)
+- [A direct meter's reset during a pause failed, and was applied](bug-a-meters-reset-in-a-pause-failed-and-applied.md)
+- [A drain never ended if no packet could reach the register's new owner](bug-unreachable-owner-never-confirms.md)
+- [A drain never tried the split that would fit](bug-a-drain-never-tried-a-smaller-split.md)
+- [A drain of large registers dropped packets](bug-a-snapshot-of-registers-dropped-packets.md)
+- [A drain or a crash raised a version's bytes](bug-a-move-raised-the-bytes.md)
+- [A drain with no fault changed a register, some time after a partition](bug-drain-changes-register.md)
+- [A drain with no leave to drop cut flows off for good](bug-a-drain-without-leave-kept-dropping.md)
+- [A drain's dry run foretold wrongly](bug-a-drains-dry-run-foretold-wrongly.md)
+- [A drained link made a false proof](bug-a-drained-link-made-a-false-proof.md)
+- [A dry run refused writes](bug-a-dry-run-refused-writes.md)
+- [A failed atomic batch made a version](bug-a-failed-atomic-batch-made-a-version.md)
+- [A file that another user had left received the secrets](bug-a-planted-file-got-the-secrets.md)
+- [A forbidden sender filled a tenant's socket](bug-a-forbidden-sender-filled-a-tenants-socket.md)
+- [A gNMI subscriber was never told of ports that an edit adds or removes](bug-a-subscriber-missed-new-ports.md)
+- [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
+- [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)
+- [A held version was shown as if it served](bug-a-held-version-was-shown-as-live.md)
+- [A hung worker stopped every decision](bug-a-hung-worker-stopped-the-leader.md)
+- [A jumbo frame overran the log](bug-a-jumbo-frame-overruns-the-log.md)
+- [A kept session did not reach a new clone from egress](bug-a-kept-session-missed-new-clones.md)
+- [A late endpoint called demand excess](bug-a-late-endpoint-called-demand-excess.md)
+- [A late switch called copies excess](bug-a-late-switch-called-copies-excess.md)
+- [A late switch dropped what it caught up on](bug-a-late-switch-dropped-what-it-caught-up-on.md)
+- [A leader that reached no controller kept the lead](bug-a-leader-with-no-controller-kept-the-lead.md)
+- [A leave to drop that was withdrawn during a stop still stood](bug-a-leave-withdrawn-in-a-stop-stood.md)
+- [A link's drain left an acknowledged edit with no way to go live](bug-a-links-drain-stranded-an-edit.md)
+- [A local user was sent a switch's credential](bug-a-stranger-got-a-switchs-credential.md)
+- [A local user was sent the operator's token](bug-a-stranger-got-the-operators-token.md)
+- [A long search for room held a drain](bug-a-long-search-held-a-drain.md)
+- [A loop that skips lost packets on simple_switch](bug-a-skipping-loop-lost-packets-on-simple-switch.md)
+- [A machine with a folder from before a rotation never rejoined](bug-old-folder-after-a-rotation.md)
+- [A member's write put a held version's rows into the serving one](bug-a-members-write-leaked-a-held-versions-rows.md)
+- [A meter that grew lacked its new cells](bug-a-resized-meter-lacked-its-cells.md)
+- [A meter with no rates could not be removed with keep_entries](bug-an-unused-meter-blocked-an-edit.md)
+- [A move ahead of a stalled edit held a drain for good](bug-a-move-ahead-of-an-edit-held-a-drain.md)
+- [A move that raised an error held its drain for ever](bug-a-move-that-raised-held-a-drain.md)
+- [A moved varbit killed simple_switch](bug-a-moved-varbit-killed-simple-switch.md)
+- [A multicast group was answered OK and thrown away](bug-an-unused-group-was-thrown-away.md)
+- [A negative argument took switches down](bug-a-negative-argument-took-switches-down.md)
+- [A new deployment got packets that were sent before it existed](bug-a-new-deployment-got-earlier-packets.md)
+- [A new leader passed on an old sweep](bug-a-new-leader-passed-on-an-old-sweep.md)
+- [A new primary lost its first packet-in](bug-a-new-primary-lost-its-first-packet-in.md)
+- [A newcomer took the primary's place when the leader changed](bug-two-primaries-across-a-leader-change.md)
+- [A packet that grew too large got no ICMP](bug-a-grown-packet-got-no-icmp.md)
+- [A parser's loop timed out once split](bug-a-parser-loop-timed-out-once-split.md)
+- [A pause got a tenant past its quotas](bug-a-pause-escaped-the-quotas.md)
+- [A pause of a few seconds erased every cell](bug-pause-erases-registers.md)
+- [A pause of a switch that only forwarded erased a register in a flip](bug-broken-hand-over-erases-registers.md)
+- [A paused tenant's route entries were reserved by nobody](bug-a-paused-tenants-entries-were-unreserved.md)
+- [A planned stop did not count what a rack kept for a port that had yet to open](bug-stop-loses-strays.md)
+- [A planned stop or a restore forgot what served](bug-stop-forgets-what-served.md)
+- [A planned stop was skipped while the only orchestrator restarted](bug-a-stop-was-skipped-while-the-orchestrator-restarted.md)
+- [A planned stop went on asking with a token that a rotation had ended](bug-a-stop-asked-with-a-rotated-token.md)
+- [A primary lost packet-ins when another role's stream ended](bug-packet-ins-were-lost-when-another-role-left.md)
+- [A primary's writes were denied at a change of leader](bug-a-primarys-write-was-denied-at-a-change-of-leader.md)
+- [A program's names swelled in the leader](bug-a-schema-swelled-in-the-leader.md)
+- [A rack dropped packets before it knew their port](bug-a-rack-dropped-packets-before-it-knew-their-port.md)
+- [A rack out of reach, and with no path, kept a drain undecided](bug-a-rack-with-no-path-kept-a-drain-undecided.md)
+- [A rack that returned kept losses that were only feared](bug-a-returned-rack-kept-feared-losses.md)
+- [A receipt stored every rejection of its batch](bug-receipts-stored-every-rejection.md)
+- [A refusal left others moved](bug-a-refusal-left-others-moved.md)
+- [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)
+- [A relay held too much, and could stop a controller that only sends](bug-a-relay-held-too-many-packets.md)
+- [A release that was stuck was split again only once](bug-a-stuck-release-was-split-again-only-once.md)
+- [A repeat of what had been applied got 422](bug-a-repeat-was-turned-down.md)
+- [A repeated commit ended a later pause](bug-a-repeated-commit-ended-a-pause.md)
+- [A repeated deletion removed the next deployment of that name](bug-repeated-delete.md)
+- [A repeated edit said that it had discarded nothing](bug-a-repeat-forgot-its-discarded-writes.md)
+- [A repeated edit waited in line behind itself](bug-a-repeat-queued-behind-itself.md)
+- [A repeated write of a value set undid a later one](bug-a-repeat-reverted-a-value-set.md)
+- [A repeated write went into a later deployment of the same name](bug-a-repeated-write-went-into-the-successor.md)
+- [A replaced, removed or rotated token kept its access](bug-an-ended-token-kept-its-access.md)
+- [A reset was taken for death](bug-a-reset-was-taken-for-death.md)
+- [A restart erased a switch's counters, with no remark](bug-crash-erases-counters.md)
+- [A restore granted a drain that a deployment's last copy had blocked](bug-restore-granted-a-blocked-drain.md)
+- [A restore ignored a change of the fabric](bug-restore-during-a-fabric-change.md)
+- [A restore that was cut short left no leader](bug-interrupted-restore.md)
+- [A resubmitted frame was changed](bug-a-resubmitted-frame-was-changed.md)
+- [A resume beside an edit erased a register](bug-a-resume-beside-an-edit-erased-a-register.md)
+- [A row that was written again timed out early](bug-a-rewritten-row-timed-out-early.md)
+- [A segment passed the limit on work](bug-a-segment-passed-the-limit-on-work.md)
+- [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
+- [A silent peer delayed the news that nodes were down](bug-a-silent-peer-delayed-news-of-nodes.md)
+- [A silent store member or orchestrator showed as down only after 8 s](bug-a-silent-store-member-showed-after-8-s.md)
+- [A slow planned stop lost every tenant's registers](bug-slow-stop-loses-registers.md)
+- [A slow program within its demand starved its switch](bug-a-slow-program-starved-its-switch.md)
+- [A spare switch caused a refusal](bug-a-spare-switch-caused-a-refusal.md)
+- [A split mangled negative arguments](bug-a-split-mangled-negative-arguments.md)
+- [A stall in a flip reordered a flow](bug-a-stall-in-a-flip-reordered-a-flow.md)
+- [A standby replaced a silent owner though no packet could reach it](bug-a-standby-replaced-its-owner-in-vain.md)
+- [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
+- [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
+- [A stopped cluster on etcd could not be restored, verified or backed up](bug-stopped-etcd-cluster.md)
+- [A store member that kept crashing let an old disk vote, and an acknowledged write was lost](bug-crashing-member-let-an-old-disk-vote.md)
+- [A store that lacked only writes went unnoticed](bug-an-old-store-hid-later-writes.md)
+- [A stranger passed the check of who listens](bug-a-stranger-passed-the-check-of-the-listener.md)
+- [A stranger's junk got a tenant shed](bug-junk-got-a-tenant-shed.md)
+- [A stream ended after several changes of leader](bug-a-stream-ended-after-several-leaders.md)
+- [A stream of failures held up every edit and drain](bug-steady-failures-held-every-edit.md)
+- [A switch took its supervisor's port in an upgrade](bug-a-switch-took-its-supervisors-port.md)
+- [A switch was listed as drained while it carried traffic](bug-a-drained-switch-carried-traffic.md)
+- [A switch with no links kept its copies](bug-a-switch-with-no-links-kept-its-copies.md)
+- [A tenant that was added again was given its predecessor's answer to a write](bug-tenant-inherited-write-receipts.md)
+- [A tenant who kept editing held a drain](bug-a-tenant-who-kept-editing-held-a-drain.md)
+- [A tenant's own reads could end its stream](bug-a-read-rate-ended-a-stream.md)
+- [A trace answered 503 when a flip overtook it](bug-a-trace-failed-when-a-flip-overtook-it.md)
+- [A value set could not be emptied](bug-a-value-set-could-not-be-emptied.md)
+- [A version that only declared a register made it forget its presets](bug-an-unused-register-forgot-its-presets.md)
+- [A version took traffic before its machine code was ready](bug-a-version-took-traffic-as-bytecode.md)
+- [A version was live before a rack could know its port](bug-live-before-a-rack-knew-its-port.md)
+- [A version was not read as it was submitted](bug-a-version-was-not-read-as-submitted.md)
+- [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
+- [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
+- [A write during a pause missed the serving version's own rows](bug-a-write-missed-the-serving-versions-own-rows.md)
+- [A write of 40 MB was resent without end](bug-a-large-write-was-resent-without-end.md)
+- [A write that a switch could not apply held drains and others' edits](bug-a-failing-feed-held-everyone.md)
+- [A write that switches had no room for hung drains](bug-a-group-write-hung-drains.md)
+- [A written clone session was thrown away](bug-a-written-session-was-left-out.md)
+- [After a long pause, packets with a path were dropped](bug-a-long-pause-dropped-packets-with-a-path.md)
+- [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
+- [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
+- [After an undo, `apply` sent nothing though the entries were not the file's](bug-apply-sent-nothing-after-an-undo.md)
+- [An answered write was not live in a partition](bug-an-answered-write-was-not-live-in-a-partition.md)
+- [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
+- [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
+- [An edit of entries waited 30 s for a spare copy](bug-an-edit-of-entries-waited-for-a-spare.md)
+- [An edit that kept a register, but no longer used it, erased it](bug-an-unused-register-was-erased.md)
+- [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
+- [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
+- [An edit whose caller gave up took rows that it could not hold](bug-a-cancelled-edit-took-a-misfit.md)
+- [An edit with keep_entries reverted a value set](bug-an-edit-reverted-a-value-set.md)
+- [An edit with no presets zeroed a preset register](bug-edit-forgets-presets.md)
+- [An idle node that fell silent stopped edits, drains, writes and counts](bug-an-idle-silent-node-stopped-everything.md)
+- [An idle rack's death counted delivered packets as lost](bug-an-idle-racks-death-counted-delivered-packets.md)
+- [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)
+- [An old split outlived its mending](bug-an-old-split-outlived-its-mending.md)
+- [An undo brought a deleted deployment back](bug-an-undo-revived-a-deleted-deployment.md)
+- [An undo brought back rows that its version never had](bug-an-undo-brought-back-deleted-rows.md)
+- [An undo discarded every write once a meter had rates](bug-an-undo-dropped-a-controllers-rows.md)
+- [An undo lost a write that raced it](bug-an-undo-lost-a-racing-write.md)
+- [An undo to a first version with `keep_entries` kept the bad version's entries](bug-an-undo-to-a-first-version-kept-bad-entries.md)
+- [An undo to a version with keep_entries was refused, or undid no entries](bug-a-kept-version-had-no-entries-to-go-back-to.md)
+- [An upgrade dropped packets that had a path](bug-upgrade-drops-packets.md)
+- [An upgrade ended a register's last holder before its successor had the cells](bug-an-upgrade-ended-a-registers-keeper.md)
+- [An upgrade restarted a rack that still held packets](bug-a-rack-restarted-with-packets-in-it.md)
+- [Answers that nobody read were held without bound](bug-unread-answers-were-held.md)
+- [Behind a held version, P4Runtime could not read a register](bug-a-register-was-unreadable-behind-a-held-version.md)
+- [Buffered packets outlived their rows](bug-buffered-packets-outlived-their-rows.md)
+- [Buffered packets were overtaken](bug-buffered-packets-were-overtaken.md)
+- [Byte counters depended on the cut](bug-byte-counters-depended-on-the-cut.md)
+- [Cached pipelines filled the leader](bug-cached-pipelines-filled-the-leader.md)
+- [Changing a member 1,100 times wedged its deployment](bug-changing-a-member-wedged-writes.md)
+- [Clones stayed left out, and a stash stayed](bug-clones-stayed-left-out.md)
+- [Copies that egress dropped were never limited](bug-dropped-copies-were-never-limited.md)
+- [Counts that had been shown fell](bug-shown-counts-fell.md)
+- [Cuts of whole machines were followed late](bug-cuts-of-whole-machines-are-followed-late.md)
+- [Dead links were forgotten](bug-dead-links-were-forgotten.md)
+- [Demand was shed while another tenant's excess ran](bug-demand-was-shed-for-anothers-excess.md)
+- [Detours were neither rehearsed with route entries nor charged for them](bug-detours-lacked-route-entries.md)
+- [Digests that were being gathered were lost at any bid](bug-gathered-digests-were-lost-at-a-bid.md)
+- [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
+- [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
+- [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
+- [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
+- [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
+- [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)
+- [Listed rows did not come in the order in which they win](bug-listed-rows-changed-their-order.md)
+- [Listing entries silenced the leader](bug-listing-groups-silenced-the-leader.md)
+- [Many skips made segments that could not be loaded](bug-many-skips-made-unloadable-segments.md)
+- [Narrowing a tenant's VNIs opened its ports to strangers](bug-senders-followed-the-range.md)
+- [Nothing restarted an orchestrator that hung](bug-a-hung-orchestrator-stayed-hung.md)
+- [Old counts were shown as fresh](bug-old-counts-are-shown-as-fresh.md)
+- [Old deletes removed a new version's own rows](bug-old-deletes-removed-new-rows.md)
+- [On full cores, a backlog fed itself](bug-a-backlog-fed-itself-on-full-cores.md)
+- [On one machine, a rotation left etcd's key as it was](bug-rotation-kept-etcds-key.md)
+- [One Read showed half of an atomic Write](bug-a-read-showed-half-an-atomic-write.md)
+- [One SIGTERM just after `tasuki upgrade` skipped the planned stop](bug-signal-after-upgrade.md)
+- [One bad update in a large batch hung the leader](bug-one-bad-update-hung-the-leader.md)
+- [One crash emptied a register while its standby was being reprogrammed](bug-crash-beside-reprogramming-empties-register.md)
+- [One damaged etcd disk of three kept the cluster from starting](bug-damaged-etcd-disk.md)
+- [One deployment's flood took all of a node's buffer](bug-one-flood-took-all-of-a-buffer.md)
+- [One flipped bit on one of etcd's disks lost acknowledged versions, or stopped the cluster](bug-flipped-bit-on-one-etcd-disk.md)
+- [One packet killed a shared switch](bug-one-packet-killed-a-shared-switch.md)
+- [One stalled switch made its endpoint kill itself](bug-an-endpoint-killed-itself.md)
+- [One tenant could fill etcd for good](bug-tenant-fills-the-store.md)
+- [One tenant's single flow dropped another's packets](bug-one-flow-dropped-other-tenants.md)
+- [One tenant's unused registers filled the leader](bug-unused-registers-filled-the-leader.md)
+- [One write to a large group killed the switches that ran it](bug-a-group-write-killed-switches.md)
+- [Others' waves starved a flip, and got its release placed again](bug-waves-starved-a-flip.md)
+- [Over P4Runtime, an entry for a masked key never matched](bug-a-masked-key-never-matched.md)
+- [Packet-outs vanished when the leader changed](bug-packet-outs-vanished-with-the-leader.md)
+- [Packets waited on a switch that had no way on, and were lost there](bug-packets-waited-on-a-switch-with-no-way-on.md)
+- [Reading a large register killed both its switches](bug-large-register-kills-switches.md)
+- [Reading or setting many counters silenced the leader](bug-many-counters-silenced-the-leader.md)
+- [Refusals were falsely proven](bug-false-proofs.md)
+- [Requests had no deadline](bug-requests-had-no-deadline.md)
+- [Routes between the flip and the last copy were charged to nobody](bug-routes-on-early-copies-were-charged-to-nobody.md)
+- [Setting the clock back froze the planner](bug-a-clock-set-back-froze-the-planner.md)
+- [Several slow programs held a drain for minutes](bug-several-slow-programs-held-a-drain.md)
+- [Short rows with wide keys filled the leader](bug-wide-keys-filled-the-leader.md)
+- [Small messages swelled in the leader](bug-messages-swelled-in-the-leader.md)
+- [Small rows of a table with a wide action filled shared switches](bug-padded-rows-filled-a-switch.md)
+- [Stored counts aged unnoticed](bug-stored-counts-aged-unnoticed.md)
+- [Tags ran out unchecked](bug-tags-ran-out-unchecked.md)
+- [Ten versions during a pause broke every stream](bug-a-long-pause-broke-every-stream.md)
+- [Tenants' names reached the operator's terminal raw](bug-names-steered-the-terminal.md)
+- [The ICMP for a grown packet went to another that ended alike](bug-icmp-went-to-a-packet-that-ended-alike.md)
+- [The backup of a lost store replaced the good one](bug-empty-store-replaced-a-backup.md)
+- [The cache of detours made up an excuse](bug-the-cache-of-detours-made-up-an-excuse.md)
+- [The counts of deleted rows grew until one read deposed the leader](bug-deleted-rows-counts-deposed-the-leader.md)
+- [The drain of a dead switch never ended if an edit needed it](bug-the-drain-of-a-dead-switch-never-ended.md)
+- [The end of one drain put another's switch back in service](bug-a-granted-switch-was-recalled.md)
+- [The packets of a row with an empty group took another row](bug-an-empty-group-fell-to-another-row.md)
+- [The page rounded keys and arguments beyond 53 bits](bug-the-page-rounded-wide-values.md)
+- [The plain split timed out sooner](bug-the-plain-split-timed-out-sooner.md)
+- [The rates of rows that were not taken filled a direct meter](bug-rates-of-untaken-rows-filled-a-meter.md)
+- [The register writes of excess starved a link](bug-register-writes-of-excess-starved-a-link.md)
+- [The status showed an MTU that did not pass](bug-the-status-showed-an-mtu-that-did-not-pass.md)
+- [Through `tasuki connect`, a large batch with one error got no answer](bug-a-relay-dropped-a-large-status.md)
+- [Two Writes left a state that neither order gives](bug-two-writes-left-a-mixed-state.md)
+- [Two Writes still left a mixed state if the leader died](bug-two-writes-mixed-at-a-change-of-leader.md)
+- [Two banks and a write passed a table's size](bug-two-banks-passed-a-tables-size.md)
+- [Undoing an edit that never served emptied the registers](bug-undo-empties-registers.md)
+- [Unreported copies cancelled a crash's losses](bug-copies-hid-a-crashs-losses.md)
+- [Updates that came to nothing silenced the leader](bug-a-failed-write-silenced-the-leader.md)
+- [VERIFY_AND_COMMIT ran the new pipeline on the old registers](bug-a-commit-ran-on-the-old-registers.md)
+- [What served was not rebuilt behind a stuck edit](bug-what-served-waited-for-a-stalled-edit.md)
+- [What was sent between a stop and a deployment's new routes was counted against nobody](bug-drops-before-a-start-had-no-owner.md)
+- [With `copies: 1`, one crash emptied a register](bug-one-copy-crash-emptied-registers.md)
+- [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
+- [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)
+- [With no token, pipelined requests filled an orchestrator](bug-pipelined-requests-filled-the-leader.md)
+- [`apply --force` did not heal a damaged split or bank](bug-apply-does-not-heal.md)
+- [`plan` said "no change" of another `fan_out` or P4Info](bug-plan-hid-fan-out-and-p4info.md)
+- [`plan` said "no change" of edits that changed packets, or failed on a sound file](bug-plan-hides-changes.md)
+- [`registers` and `trace` read a register as empty behind a held edit](bug-registers-read-empty-behind-held-edit.md)
+- [`tasuki node start` found no cluster as an upgrade began](bug-node-start-found-no-cluster-in-an-upgrade.md)
+- [`trace` called a delivered multicast dropped](bug-trace-of-a-multicast.md)
+- [`trace` called a packet red that was green](bug-trace-clock.md)
+- [Keep_entries changed which of two equal rows wins](bug-kept-rows-changed-their-order.md)
