@@ -12,5 +12,6 @@ since its boot, unless the tenant has `senders`.
 **Test.** `test_a_new_deployment_gets_nothing…` and `test_a_rack_that_wakes_gives…` in `tests/rollout/test_late_ports.py`.
 
 **Cost.** What hosts send on a VNI that changed hands while their rack was silent is dropped, as `no_path`, until the rack has its routes.
+That has since been [narrowed](bug-a-paused-rack-lost-a-live-ports-packets.md).
 
 **Found by.** A tester of the core promises.

@@ -18,6 +18,6 @@ went on running packets for the others, which then had no way out. It now refuse
 (`tests/rollout/test_dead_links.py`). To refuse whenever any port is out of reach would let one dead rack stop all the others.
 
 **Cost.** One new message between nodes. An endpoint's 128 MB now serve what several switches buffered before. In the second gap,
-the rack's packets to itself wait with the rest.
+the rack's packets to itself wait with the rest, which was [a bug of its own](bug-a-dead-spine-stopped-a-racks-own-traffic.md).
 
 **Found by.** A developer, and a review of that fix.

@@ -216,3 +216,33 @@ def test_a_planner_that_takes_a_minute_over_a_repair_costs_no_buffered_packet():
     slow.finish()
     cluster.settle()
     assert all(packet.delivered for packet in sent)
+
+
+def local_packets_with_no_leader(*, cut_leaves: int) -> list:
+    """Returns what a rack sends to itself, some time after its leaves have lost their uplinks."""
+    cluster = Scenario()
+    build, leaves = cluster.build("a", "x"), cluster.fabric.neighbours[RACKS[0]]
+    cluster.acknowledge(
+        "a", build, cluster.propose("a", build, frozenset(cluster.fabric.switches) - {*leaves})
+    )
+    cluster.settle()
+    in_use = first_switch(cluster.leader.state.current("a"), RACKS[0])
+    cluster.leader, cluster.has_election = None, False
+    for leaf in sorted(leaves, key=lambda leaf: leaf != in_use)[:cut_leaves]:
+        cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
+    cluster.wait(10)
+    port = build.chain.service.ports[0]
+    for _ in range(20):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 1))
+    sent = cluster.promises.packets[-20:]
+    idle(cluster, 1)
+    return sent
+
+
+def test_a_rack_whose_leaves_have_all_lost_their_uplinks_still_reaches_itself():
+    assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=2))
+
+
+@pytest.mark.xfail(reason="They wait with the packets that another leaf could take out of the rack.")
+def test_a_rack_with_one_leaf_that_has_lost_its_uplinks_still_reaches_itself():
+    assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=1))

@@ -2,6 +2,8 @@
 
 from dataclasses import replace
 
+import pytest
+
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.machine.strays import MOST_STRAY_BYTES
 from tasuki.forwarding.packets import record
@@ -156,3 +158,76 @@ def test_a_rack_that_wakes_gives_a_vnis_new_user_nothing_that_may_be_the_last_on
     rack.paused = False
     idle(cluster, 5)
     assert packet_counts(cluster.leader.state)["b"] - before == {"entered": 5, "no_path": 5}
+
+
+def two_deployments() -> tuple[Scenario, tuple]:
+    """Returns the cluster, and the ports of "a"."""
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.deploy("b", "x", racks=(0, 2))
+    return cluster, cluster.build("a", "x", racks=(0, 2)).chain.service.ports
+
+
+def move_b_to(cluster: Scenario, ports: tuple) -> None:
+    build = cluster.build("b", "x", racks=(0, 2))
+    service = replace(build.chain.service, ports=ports)
+    cluster.send_version("b", replace(build, chain=replace(build.chain, service=service)))
+    idle(cluster, 5)
+
+
+def counts_of_b_on_waking(cluster: Scenario, port):
+    """Sends it five packets first."""
+    before = packet_counts(cluster.leader.state)["b"]
+    for _ in range(5):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("b", port, 1))
+    cluster.wiring.processes[port.endpoint].paused = False
+    idle(cluster, 5)
+    return packet_counts(cluster.leader.state)["b"] - before
+
+
+def test_a_rack_that_wakes_delivers_on_a_vni_whose_last_user_had_long_been_quiet():
+    cluster, ports = two_deployments()
+    cluster.change(cluster.delete, cluster.leader, "a")
+    idle(cluster, 6)
+    cluster.wiring.processes[RACKS[2]].paused = True
+    idle(cluster, 3)
+    move_b_to(cluster, ports)
+    assert is_live(cluster, "b")
+    assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}
+
+
+def test_a_rack_remembers_a_vnis_last_user_for_as_long_as_packets_come_on_it():
+    cluster, ports = two_deployments()
+    cluster.change(cluster.delete, cluster.leader, "a")
+    for _ in range(6):
+        idle(cluster, 1)
+        send_unchecked(cluster, ports[1], 1)
+    cluster.wiring.processes[RACKS[2]].paused = True
+    idle(cluster, 3)
+    move_b_to(cluster, ports)
+    assert not counts_of_b_on_waking(cluster, ports[1])["delivered"]
+
+
+def test_a_port_is_not_live_while_a_paused_rack_still_has_its_vni_open_for_another():
+    cluster, ports = two_deployments()
+    cluster.wiring.processes[RACKS[2]].paused = True
+    idle(cluster, 3)
+    cluster.change(cluster.delete, cluster.leader, "a")
+    idle(cluster, 3)
+    move_b_to(cluster, ports)
+    assert not is_live(cluster, "b")
+    cluster.wiring.processes[RACKS[2]].paused = False
+    idle(cluster, 5)
+    assert is_live(cluster, "b")
+    assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}
+
+
+@pytest.mark.xfail(reason="The leader does not know that the rack still remembers the VNI's last user.")
+def test_a_port_that_is_live_loses_nothing_at_a_rack_that_paused_just_after_its_vni_was_freed():
+    cluster, ports = two_deployments()
+    cluster.change(cluster.delete, cluster.leader, "a")
+    cluster.settle()
+    cluster.wiring.processes[RACKS[2]].paused = True
+    idle(cluster, 3)
+    move_b_to(cluster, ports)
+    assert not is_live(cluster, "b") or counts_of_b_on_waking(cluster, ports[1])["delivered"] == 5

@@ -56,11 +56,21 @@ class Claim(_Message, frozen=True):
 
 
 class Refuse(_Message, frozen=True):
-    """This entry of the *sender's* has no way on, or has one again. It still takes what is on its way."""
+    """This entry of the *sender's* has no way on, or has one again. It still takes what is on its way.
+
+    If it `is_soft`, the entry still reaches some ports, and is to get packets unless another hop wants them.
+    """
 
     generation: int
     entry: int
     stands: bool = True
+    is_soft: bool = False
+
+
+class Doubt(_Message, frozen=True):
+    """Packets wait because the receiver, a backup, does not refuse. It is to probe its links."""
+
+    generation: int
 
 
 class Resumed(_Message, frozen=True):
@@ -146,6 +156,7 @@ GenerationMessage = (
     | Rebind
     | Claim
     | Refuse
+    | Doubt
     | Resumed
     | Close
     | Confirm

@@ -140,7 +140,8 @@ def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
 def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool:
     """Say whether an endpoint may still give one of these ports' packets to the VNI's last user.
 
-    That one's routes have closed wherever the leader can see, but a rack that is cut off has not heard.
+    That one's routes have closed wherever the leader can see, but a rack that is silent has not heard.
+    Even if its switches have shut it out, it takes that VNI's packets for the last user, and loses them.
     """
     state = situation.state
     places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
@@ -148,7 +149,9 @@ def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool
         if other.deployment == current.deployment or other.stage is not Stage.CLOSED:
             continue
         for port in _ports_of(state, other):
-            if (port.endpoint, port.vni) in places and not _admits_nothing(situation, port.endpoint, other):
+            if (port.endpoint, port.vni) not in places or port.endpoint in situation.observed.dead:
+                continue
+            if not (situation.up(port.endpoint) and _admits_nothing(situation, port.endpoint, other)):
                 return True
     return False
 

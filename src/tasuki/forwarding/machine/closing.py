@@ -14,6 +14,8 @@ from tasuki.forwarding.messages import Close, Confirm, Refuse, Resumed, Writes
 ORDER_WAIT_TICKS = 40
 # How many its ports wait for the packets that its switches resume, which may be a full buffer.
 RESUME_WAIT_TICKS = 40
+# How many an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
+FIRM_REFUSAL_TICKS = 40
 
 
 class Closing:
@@ -30,6 +32,7 @@ class Closing:
         self.releasing: dict[Vertex, None] = {}
         self.order_wait_ticks: dict[Vertex, int] = {}
         self.resume_wait_ticks: dict[Vertex, int] = {}
+        self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.with_broken_streams: set[Generation] = set()
         self._traffic = traffic
         self._registers = registers
@@ -78,6 +81,10 @@ class Closing:
         self.examine(self.order_wait_ticks)
         self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
         self.examine(self.resume_wait_ticks)
+        for vertex, left in self.firm_refusal_ticks.items():
+            self.firm_refusal_ticks[vertex] = max(left - 1, 0)
+            if left == 1:
+                self.examine([vertex])
 
     def give_up_order(self) -> bool:
         """Has deliveries wait for older ones no longer. Says whether they have all been made."""
@@ -157,6 +164,7 @@ class Closing:
         self.behind_packets.pop(vertex, None)
         self.order_wait_ticks.pop(vertex, None)
         self.resume_wait_ticks.pop(vertex, None)
+        self.firm_refusal_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)
         self._resuming.pop(vertex, None)
         self.examine(self._resuming)
@@ -255,17 +263,21 @@ class Closing:
         carries_packets = isinstance(vertex.entry.action, Forward | Run) and not vertex.entry.watched
         if not carries_packets:
             return
-        is_stuck = vertex.has_no_way_on or self._strands_some(vertex)
-        if is_stuck != vertex.has_refused:
-            vertex.has_refused = is_stuck
+        is_stuck, is_soft = vertex.has_no_way_on, False
+        if not is_stuck and self._strands_some(vertex):
+            is_stuck, is_soft = True, not self.firm_refusal_ticks.setdefault(vertex, FIRM_REFUSAL_TICKS)
+        else:
+            self.firm_refusal_ticks.pop(vertex, None)
+        if (is_stuck, is_soft) != (vertex.has_refused, vertex.has_softened):
+            vertex.has_refused, vertex.has_softened = is_stuck, is_soft
             for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
-                self._traffic.send(source, Refuse(generation.number, vertex.index, is_stuck))
+                self._traffic.send(source, Refuse(generation.number, vertex.index, is_stuck, is_soft))
 
     def _strands_some(self, vertex: Vertex) -> bool:
         """Whether this switch has lost all other switches, and an entry needs them for some of its ports.
 
         It cannot tell those packets from the others before it has run them, and then they have no way out.
-        So the others wait too. A port that is merely down does not count, or it would stop all the rest.
+        So the others wait too, if that helps. A port that is merely down does not count.
         """
         generation, endpoints = vertex.generation, self._traffic.endpoints
         if any(neighbour not in endpoints for neighbour in generation.live_neighbours()):

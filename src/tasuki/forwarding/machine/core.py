@@ -14,7 +14,7 @@ from typing import Any
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import PacketsIn
-from tasuki.forwarding.entries import Hop, Register, Run
+from tasuki.forwarding.entries import Register, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -31,6 +31,7 @@ from tasuki.forwarding.messages import (
     Close,
     Commit,
     Confirm,
+    Doubt,
     GenerationMessage,
     Invite,
     Message,
@@ -288,8 +289,10 @@ class NodeMachine:
         elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
             self._hand_overs.receive_cells(vertex, message)
         elif isinstance(message, Refuse):
-            self._rebinding.hear_refusal(generation, Hop(neighbour, message.entry), stands=message.stands)
+            self._rebinding.hear_refusal(generation, neighbour, message)
             self._awaited = None
+        elif isinstance(message, Doubt):
+            generation.is_doubted, self._awaited = True, None
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
@@ -432,6 +435,7 @@ class NodeMachine:
         return bool(
             self._closing.order_wait_ticks
             or self._closing.resume_wait_ticks
+            or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.unstamped and self._registers)
         )
 

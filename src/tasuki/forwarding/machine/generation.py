@@ -46,6 +46,7 @@ class Vertex:
         "entry",
         "generation",
         "has_refused",
+        "has_softened",
         "held",
         "holding",
         "index",
@@ -73,7 +74,7 @@ class Vertex:
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.whole = False
         self.closed = False
-        self.has_refused = False
+        self.has_refused = self.has_softened = False
         # The VNI by which its packets came, if it is an `Ingress`, or resumes what one has buffered.
         self.vni: int | None = None
         if isinstance(entry.action, Ingress):
@@ -147,9 +148,15 @@ class Vertex:
         return is_invited and is_unjoined and not any(map(self.is_live, hops))
 
     def next_hop(self, group: int) -> Hop | None:
-        """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake."""
-        hop = next(filter(self.is_live, self.entry.groups.get(group, ())), None)
-        return None if hop in self.generation.refused else hop
+        """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake.
+
+        A soft refusal counts only if some other hop does not refuse. Otherwise to wait would save no packet.
+        """
+        hops, refused = self.entry.groups.get(group, ()), self.generation.refused
+        hop = next(filter(self.is_live, hops), None)
+        if hop is None or hop not in refused:
+            return hop
+        return hop if refused[hop] and all(each in refused for each in filter(self.is_live, hops)) else None
 
     @property
     def hop_for_writes(self) -> Hop | None:
@@ -188,7 +195,7 @@ class Generation:
     `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
     from an earlier holder did not arrive whole, and `broken_standby_streams` each one from its owner.
-    `refused` has the hops that want no packets for now.
+    `refused` has the hops that want no packets for now, and whether that is soft.
     `resumed` has the switches that are known to have sent their buffered packets on.
     """
 
@@ -204,7 +211,7 @@ class Generation:
         self.restored: dict[str, int] = {}
         self.claimed: set[int] = set()
         self.unjoined: set[str] = set()
-        self.refused: set[Hop] = set()
+        self.refused: dict[Hop, bool] = {}
         self.resumed: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
@@ -212,7 +219,7 @@ class Generation:
         self.unbound = set(self.neighbours)
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
-        self.awake = self.superseded = False
+        self.awake = self.superseded = self.is_doubted = False
         self.balance = 0
         self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()
@@ -344,6 +351,8 @@ class Generation:
             yield from +self.inbound
         elif self.awake:
             yield from (hop.node for hop in self.refused if hop.node not in self.dead)
+            if self.is_doubted:
+                yield from +self.outbound
             for vertex in self.vertices:
                 if vertex.entry.watched and not vertex.closed:
                     yield from vertex.sources

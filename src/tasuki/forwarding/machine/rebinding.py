@@ -29,7 +29,18 @@ from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Claim, Close, Commit, Invite, Rebind, Recall, Refuse, Resumed, Unbind
+from tasuki.forwarding.messages import (
+    Claim,
+    Close,
+    Commit,
+    Doubt,
+    Invite,
+    Rebind,
+    Recall,
+    Refuse,
+    Resumed,
+    Unbind,
+)
 
 
 class Rebinding:
@@ -42,7 +53,7 @@ class Rebinding:
     def lose(self, generation: Generation, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
         # It repeats the refusals that stand, ahead of its next `Rebind`.
-        generation.refused = {hop for hop in generation.refused if hop.node != neighbour}
+        generation.refused = {hop: soft for hop, soft in generation.refused.items() if hop.node != neighbour}
         if neighbour in generation.recovering:
             self._stop_awaiting(generation, neighbour)
             may_return = True
@@ -108,13 +119,19 @@ class Rebinding:
             self._traffic.send(neighbour, Claim(generation.number, segment))
         self._refresh(generation)
 
-    def hear_refusal(self, generation: Generation, hop: Hop, *, stands: bool) -> None:
+    def hear_refusal(self, generation: Generation, neighbour: str, refusal: Refuse) -> None:
         """Sends no packets to a hop while it refuses them. Its edge stays open, and closes as any other."""
         self._traffic.sort_output()
-        if stands:
-            generation.refused.add(hop)
+        hop = Hop(neighbour, refusal.entry)
+        if refusal.stands:
+            generation.refused[hop] = refusal.is_soft
         else:
-            generation.refused.discard(hop)
+            generation.refused.pop(hop, None)
+        if refusal.is_soft:
+            groups = (hops for vertex in generation.vertices for hops in vertex.entry.groups.values())
+            others = {each.node for hops in groups if hop in hops for each in hops} - {neighbour}
+            for other in sorted(others - generation.dead):
+                self._traffic.send(other, Doubt(generation.number))
         self._refresh(generation)
 
     def _promise(self, generation: Generation, neighbour: str) -> None:
@@ -128,7 +145,9 @@ class Rebinding:
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:
-                self._traffic.send(neighbour, Refuse(generation.number, vertex.index))
+                self._traffic.send(
+                    neighbour, Refuse(generation.number, vertex.index, is_soft=vertex.has_softened)
+                )
         self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour]))
         generation.recovering[neighbour] = Recovery.PROMISED
 

@@ -6,6 +6,7 @@ until its routes have come, and any others for a moment. When the port opens the
 
 But they must not reach a deployment that they were not sent to. So those that are here before their port has
 even been committed are given up, and those of a VNI that has changed hands unseen are only counted.
+A VNI's last user is forgotten once its hosts have fallen quiet. The VNI is then like one that nobody has had.
 
 Time is counted in the node's retries, so a pause ages nothing.
 """
@@ -48,8 +49,8 @@ class Strays:
         self._overflow: Counter[int | None] = Counter()
         self._retries = 0
         self.arrivals = 0
-        # By VNI, the deployment whose port has left it, the latest last.
-        self._last_users: dict[int, str] = {}
+        # By VNI, the deployment whose port has left it and at which retry, the latest last.
+        self._last_users: dict[int, tuple[str, int]] = {}
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
         self.ports = ports
@@ -57,7 +58,7 @@ class Strays:
 
     def note_closed_port(self, vni: int, deployment: str) -> None:
         self._last_users.pop(vni, None)
-        self._last_users[vni] = deployment
+        self._last_users[vni] = deployment, self._retries
         if len(self._last_users) > _MOST_REMEMBERED_VNIS:
             del self._last_users[next(iter(self._last_users))]
 
@@ -71,13 +72,14 @@ class Strays:
 
     def take_for(self, vni: int, deployment: str) -> deque[Lot]:
         """Takes a port's lots as it opens. They are barred if they may have been meant for another."""
-        if self._last_users.pop(vni, deployment) != deployment and vni in self.lots:
+        last_user, _ = self._last_users.pop(vni, (deployment, 0))
+        if last_user != deployment and vni in self.lots:
             self.bar(vni)
         return self.take(vni)
 
     @property
     def are_ageing(self) -> bool:
-        return bool(self.lots or self._overflow) and self.ports is not None
+        return bool(self.lots or self._overflow or self._last_users) and self.ports is not None
 
     @property
     def wanted_bytes(self) -> int:
@@ -130,6 +132,10 @@ class Strays:
         if self.ports is None:
             return
         self._retries += 1
+        for vni, (_, since) in list(self._last_users.items()):
+            is_quiet = vni not in self.lots and vni not in self._overflow
+            if is_quiet and since < self._retries - UNANNOUNCED_RETRIES:
+                del self._last_users[vni]
         overflow, self._overflow = self._overflow, Counter()
         for named, packets in overflow.items():
             yield None if named is None else self.ports.get(named), packets
