@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tasuki.control.views import PacketCounts
+from tasuki.control.views import PacketCounts, drops
 from tasuki.rollout import RouteBatch, stale_counts_s
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import RACKS, idle
@@ -114,3 +114,31 @@ def test_a_leader_that_wakes_does_not_take_the_reports_from_before_its_pause_for
     assert age_s(cluster) >= 10
     idle(cluster, 1)
     assert age_s(cluster) < 1
+
+
+def new_leader_with_a_rack_long_unheard() -> Scenario:
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.deploy("b", "x", racks=(2, 4))
+    cluster.out_of_reach.add(RACKS[0])
+    cluster.wait(20)
+    cluster.leader = None
+    cluster.until(lambda: cluster.leader and RACKS[0] in cluster.situation.observed.down)
+    return cluster
+
+
+def test_a_new_leader_says_at_once_that_counts_are_stale_if_it_has_never_heard_their_rack():
+    cluster = new_leader_with_a_rack_long_unheard()
+    assert stale_counts_s(cluster.situation, "a") is not None
+    assert stale_counts_s(cluster.situation, "b") is None
+
+
+@pytest.mark.xfail(reason="When a node was last heard is not stored.")
+def test_a_new_leader_knows_how_stale_counts_are():
+    assert stale_counts_s(new_leader_with_a_rack_long_unheard().situation, "a") >= 19
+
+
+def test_drops_say_that_they_are_stale_as_a_status_does():
+    cluster = new_leader_with_a_rack_long_unheard()
+    rows = drops(cluster.situation, {name: Counter(too_big=1) for name in "ab"}, None)
+    assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False}

@@ -72,6 +72,8 @@ class Drops(Document):
     tenant: str | None
     reason: str
     packets: int
+    stale_counts_s: float | None = None
+    """As in its deployment's status."""
 
 
 class Refusal(Document):

@@ -90,7 +90,7 @@ class Deployment(Document):
     delivered: int
     drops: dict[str, int]
     stale_counts_s: float | None = None
-    """Set if the counts are over 5 s behind: for about so long, a node that counts has not been heard."""
+    """Set if the counts are over 5 s behind: for at least so long, a node that counts has not been heard."""
     register_losses: int
     """How often a failure may have cost register writes."""
     stranded: tuple[Reason, ...]

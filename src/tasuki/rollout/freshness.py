@@ -27,8 +27,9 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
     """Say for how long some of a deployment's counts have been missing, or None if they are within bounds.
 
     A silent node may be counting unheard. A dead one is not, but what it took with it may be unknown.
+    One that this leader has never heard may have been silent for any time, so the answer is then the least.
     """
-    observed, missing_s = situation.observed, deaf_s
+    observed, missing_s, is_undated = situation.observed, deaf_s, False
     for generation in situation.state.generations_of(deployment) if observed.down else ():
         if generation.stage is Stage.PENDING:
             continue
@@ -40,6 +41,9 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
         for node in unheard:
             last_heard_s = observed.down[node] - situation.policy.noticing_silence_s
             missing_s = max(missing_s, situation.now_s - last_heard_s)
+            is_undated |= node not in observed.reports
+    if is_undated:
+        return max(missing_s, situation.policy.counts_within_s)
     return missing_s if missing_s > situation.policy.counts_within_s else None
 
 

@@ -114,14 +114,17 @@ def _dropped(packets: Counter[str]) -> dict[str, int]:
     return {reason: count for reason, count in sorted(packets.items()) if reason not in NOT_DROPS}
 
 
-def drops(state: State, counts: Counts, tenant: str | None) -> list[api.Drops]:
+def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.Drops]:
     owners: list[tuple[str, str | None, str | None]] = [
-        (d.id, d.name, d.tenant or None) for d in tenancy.deployments_of(state, tenant)
+        (d.id, d.name, d.tenant or None) for d in tenancy.deployments_of(situation.state, tenant)
     ]
+    stale_s = {key: stale_counts_s(situation, key) for key, _, _ in owners}
     if tenant is None:
         owners.append((NO_DEPLOYMENT, None, None))
     return [
-        api.Drops(deployment=name, tenant=owner, reason=reason, packets=packets)
+        api.Drops(
+            deployment=name, tenant=owner, reason=reason, packets=packets, stale_counts_s=stale_s.get(key)
+        )
         for key, name, owner in owners
         for reason, packets in _dropped(counts.get(key, Counter())).items()
     ]

@@ -111,7 +111,7 @@ async def list_rollouts(
 async def list_drops(context: Context) -> list[api.Drops]:
     """Dropped packets, by deployment and reason."""
     context = await context.with_fresh_counts()
-    return views.drops(context.state, context.packet_counts(), context.tenant)
+    return views.drops(context.situation, context.packet_counts(), context.tenant)
 
 
 @router.get("/refusals")
@@ -156,7 +156,7 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
     budget_bytes = context.situation.fabric.metadata_budget_bytes
     # The alerts need these most of all when no controller is left.
     context = await context.with_fresh_counts(allow_stale=True)
-    drops = views.drops(context.state, context.packet_counts(), context.tenant)
+    drops = views.drops(context.situation, context.packet_counts(), context.tenant)
     deployments = await list_deployments(context, allow_stale=True)
     found = list(metrics.of_deployments(deployments, drops, budget_bytes))
     if context.tenant is None:
