@@ -3,6 +3,7 @@
 It holds the controller's election id, and only a node whose primary has that id echoes it. So an echo
 also says that the node has not rebooted, and still holds the controller's stream. A keepalive that is lost
 costs only a dearer probe on that stream. Keepalives cannot use TLS, so a cluster with TLS has none.
+Nor is one sent or echoed by an end whose bytes on the stream go unacknowledged.
 """
 
 import asyncio

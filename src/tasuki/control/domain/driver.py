@@ -147,7 +147,7 @@ class Driver:
         with contextlib.closing(keepalive):
             while True:
                 unanswered = await watch.probe_due()
-                if unanswered or directory.tls:
+                if unanswered or directory.tls or client.has_no_path:
                     await client.probe()
                 else:
                     keepalive.send()

@@ -10,6 +10,7 @@ from grpclib.encoding.proto import ProtoCodec
 from grpclib.protocol import H2Protocol
 from grpclib.server import Server, Stream
 
+from tasuki import tcp
 from tasuki.wire.directory import Tls
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.peers import Origin, is_own_user
@@ -27,10 +28,15 @@ class Connection(H2Protocol):
         self.settled = asyncio.Event()
         self._by_peer = by_peer
         self._peer: object = None
+        self._socket: socket.socket | None = None
         self._unproven_bytes = 0
         self._gate: FrameGate | None = None
         if trusted:
             self.trust()
+
+    @property
+    def has_no_path(self) -> bool:
+        return self._socket is not None and tcp.is_unacknowledged(self._socket)
 
     def trust(self) -> None:
         self.trusted = True
@@ -40,6 +46,7 @@ class Connection(H2Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._peer = transport.get_extra_info("peername")
+        self._socket = transport.get_extra_info("socket")
         self._by_peer[self._peer] = self
         super().connection_made(transport)
         if not self.trusted:
@@ -91,6 +98,10 @@ class GuardedServer(Server):
     def connection_of(self, call: Stream[Any, Any]) -> Connection | None:
         """None once it has ended."""
         return self._by_peer.get(call.peer.addr())
+
+    def has_no_path_to(self, peer: object) -> bool:
+        connection = self._by_peer.get(peer)
+        return connection is not None and connection.has_no_path
 
     def close(self) -> None:
         for handler in self._handlers:

@@ -57,8 +57,14 @@ class P4RuntimeServer:
             )
             sockets.callback(listener.close)
             if tls is None:
-                sockets.callback(KeepaliveEcho(address, self._arbiter.primary_id).close)
+                sockets.callback(KeepaliveEcho(address, self._primary_in_reach).close)
             yield
+
+    def _primary_in_reach(self) -> ElectionId | None:
+        """An echo would hide from the controller that this node's reports do not get through."""
+        primary = self._arbiter.primary
+        is_cut_off = primary is not None and self._server.has_no_path_to(primary.connection)
+        return None if is_cut_off else self._arbiter.primary_id()
 
     def __mapping__(self) -> dict[str, Handler]:
         handlers = {
