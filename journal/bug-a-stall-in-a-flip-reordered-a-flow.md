@@ -4,7 +4,7 @@
 
 **Cause.** A `Deliver` gave up on the older one after 150 ms, long before a silent neighbour is fenced.
 
-**Fix.** It waits 2 s, so a stall either ends in time or has become a failure.
+**Fix.** It waits 2 s, so a stall either ends in time or has become a failure. That [can still reorder](bug-a-fence-in-a-flip-reorders-a-flow.md).
 
 **Open.** A switch that is only short of a core is not fenced, and can be later still. With no bound it would stop all of a port's flows, and fill their hold.
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, Deliver, Forward, Hop, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
@@ -172,3 +172,33 @@ def test_a_hop_that_is_recalled_in_the_turn_in_which_it_finds_its_links_dead_is_
     scene.pump("a")
     scene.run()
     assert scene.progress(1)["west"].buffered
+
+
+def without_backups(generation: int, leaf: str, host: str) -> Graph:
+    graph = Graph(generation)
+    run = graph.add(host, Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add(leaf, Forward(), {0: (run,)}),)})
+    return graph
+
+
+@pytest.mark.xfail(reason="Old routes close although a switch has buffered packets for them.", strict=True)
+def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow():
+    scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
+    scene.prepare(second)
+    scene.paused.add("b")
+    scene.send("west", VNI, frame(0, 0))
+    scene.flip(second)
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    scene.run()
+    for neighbour in scene.fabric.neighbours["b"]:
+        scene.cut("b", neighbour)
+    scene.tick_all()
+    third = without_backups(3, "c", "d")
+    third.add("a", Resume(1, 0, 0), {0: (third.add("d", Run(0, 1), {2: (Hop("east", 0),)}),)})
+    routes = {name: replace(share, resumers=frozenset("a")) for name, share in third.routes().items()}
+    scene.prepare(routes)
+    scene.flip(routes)
+    for _ in range(4):
+        scene.tick_all()
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]

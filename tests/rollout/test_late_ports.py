@@ -222,7 +222,9 @@ def test_a_port_is_not_live_while_a_paused_rack_still_has_its_vni_open_for_anoth
     assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}
 
 
-@pytest.mark.xfail(reason="The leader does not know that the rack still remembers the VNI's last user.")
+@pytest.mark.xfail(
+    reason="The leader does not know that the rack still remembers the VNI's last user.", strict=True
+)
 def test_a_port_that_is_live_loses_nothing_at_a_rack_that_paused_just_after_its_vni_was_freed():
     cluster, ports = two_deployments()
     cluster.change(cluster.delete, cluster.leader, "a")

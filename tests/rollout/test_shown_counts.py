@@ -133,7 +133,7 @@ def test_a_new_leader_says_at_once_that_counts_are_stale_if_it_has_never_heard_t
     assert stale_counts_s(cluster.situation, "b") is None
 
 
-@pytest.mark.xfail(reason="When a node was last heard is not stored.")
+@pytest.mark.xfail(reason="When a node was last heard is not stored.", strict=True)
 def test_a_new_leader_knows_how_stale_counts_are():
     assert stale_counts_s(new_leader_with_a_rack_long_unheard().situation, "a") >= 19
 
