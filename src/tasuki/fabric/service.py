@@ -54,10 +54,6 @@ class Service:
         """The port by which the program reaches its controller."""
         return next((port for port in self.ports if port.is_cpu), None)
 
-    def passes(self, *, can_ask_for_more: bool, parses_clones_again: bool = False) -> int:
-        """Return how often a packet may go through a program, given whether that can send it back.
-
-        A clone that is parsed again takes a pass that `max_passes` does not count, after any but the first.
-        """
-        own = (self.max_passes or _USUAL_PASSES) if can_ask_for_more else 1
-        return min(2 * own - 1, MOST_PASSES) if parses_clones_again else own
+    def passes(self, *, can_ask_for_more: bool) -> int:
+        """Return how often a packet may go through a program, given whether that can send it back."""
+        return (self.max_passes or _USUAL_PASSES) if can_ask_for_more else 1

@@ -4,8 +4,7 @@ There is one envelope for each way to need another pass, so each holds only the 
 Only a packet that comes in by `PASS_PORT` is searched for one, and no host can send there.
 
 A recirculated or resubmitted packet is then parsed by the program's own parser. An egress clone is not: it
-keeps its headers as they were, so a second header lists which of them are in its frame. An ingress clone
-that needs a pass of its own is parsed as if it had just come by its first port.
+keeps its headers as they were, so a second header lists which of them are in its frame.
 """
 
 from collections import defaultdict
@@ -36,7 +35,7 @@ from tasuki.p4.program import (
     Program,
     Verify,
 )
-from tasuki.p4.replication.requests import FIRST_PORT, Instance
+from tasuki.p4.replication.requests import Instance
 from tasuki.p4.statements import Assign, SetInvalid, SetValid, Statement
 
 _WAY = "way"
@@ -123,8 +122,7 @@ class Envelopes:
             key = Lookahead(0, self._way_bits)
             states.append(ParserState(first, (), (key,), tuple(cases), default=entrances[-1]))
         again = _case(PASS_PORT, self._program.bits(INGRESS_PORT), first)
-        noting = (Assign(FIRST_PORT, INGRESS_PORT),) if parses_clones_again(self._program) else ()
-        states.append(ParserState(_START, noting, (INGRESS_PORT,), (again,), default=own.start))
+        states.append(ParserState(_START, (), (INGRESS_PORT,), (again,), default=own.start))
         states += [*self._listed_headers(), *own.states.values()]
         return Parser(_START, {state.name: self._noting_lengths(state) for state in states})
 
@@ -143,7 +141,7 @@ class Envelopes:
         return _padded(layout)
 
     def _opening(self, way: Way, name: str, fix_length: bool) -> ParserState:
-        """A clone's fields are unpacked only in ingress, after the switch has set its own."""
+        """An egress clone's fields are unpacked only in ingress, after the switch has set its own."""
         is_clone = way.instance is Instance.EGRESS_CLONE
         names = [str(self.ways.index(way)), *([_LISTING] if is_clone and self._framed else [])]
         steps: list[ParserStep] = [Extract(INCOMING_ENVELOPE + each) for each in names]
@@ -152,9 +150,6 @@ class Envelopes:
             steps.append(Assign(PACKET_LENGTH, op("-", PACKET_LENGTH, size_bytes)))
         if is_clone:
             return ParserState(name, tuple(steps), default=f"{_START}.has_0" if self._framed else None)
-        if way.instance is Instance.UNPARSED_CLONE:
-            steps.append(Assign(INGRESS_PORT, self.received(way)[FIRST_PORT]))
-            return ParserState(name, tuple(steps), default=self._program.parser.start)
         steps += [Assign(INGRESS_PORT, Const(0)), Assign(INSTANCE_TYPE, Const(way.instance.value))]
         steps += [Assign(field, source) for field, source in self.received(way).items()]
         return ParserState(name, tuple(steps), default=self._program.parser.start)
@@ -175,12 +170,6 @@ def envelope_bytes(program: Program) -> int:
         if name.startswith(OUTGOING_ENVELOPE):
             sizes[name.removeprefix(OUTGOING_ENVELOPE)] = program.headers[name].fixed_bits // 8
     return sizes.pop(_LISTING, 0) + max(sizes.values(), default=0)
-
-
-def parses_clones_again(program: Program) -> bool:
-    """Say whether an ingress clone that is made on a later pass takes one more, to be parsed."""
-    own = program.headers.get(FIRST_PORT.header)
-    return own is not None and FIRST_PORT.name in own.fields
 
 
 def check_frame_can_be_rebuilt(program: Program) -> None:

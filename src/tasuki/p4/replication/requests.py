@@ -22,17 +22,13 @@ RECIRCULATE = Field(COPY, "recirculate")
 SESSION = Field(COPY, "session")
 SESSION_BITS = 15
 
-FIRST_PORT = Field(COPY, "first_port")
-"""The port by which a packet's first pass came. A program has it only if its clones are parsed again."""
-
 
 class Instance(enum.IntEnum):
-    """simple_switch's values of instance_type, and one that no program sees."""
+    """simple_switch's values of instance_type."""
 
     NORMAL = 0
     INGRESS_CLONE = 1
     EGRESS_CLONE = 2
-    UNPARSED_CLONE = 3
     RECIRCULATED = 4
     MULTICAST = 5
     RESUBMITTED = 6
