@@ -116,14 +116,21 @@ def test_resubmit_is_refused_where_the_frame_that_arrived_is_lost():
         ((p4.ExtractNext("label"),), samples.LABELS[1:]),
         ((p4.Extract("extra"), p4.ExtractNext("label")), (*samples.LABELS[:2], "extra", samples.LABELS[2])),
         ((p4.Extract("extra"),), ("extra", "extra")),
+        ((p4.SetValid("extra"),), ("extra", "extra")),
     ],
-    ids=["a copy", "a hash", "part of a stack", "amid a stack", "emitted twice"],
+    ids=["a copy", "a hash", "part of a stack", "amid a stack", "emitted twice", "added twice"],
 )
 def test_no_packet_is_resubmitted_with_another_frame_than_it_came_with(steps, emitted):
     parser = p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("h"), *steps))})
     source = replace(samples.running(request(RESUBMIT)), parser=parser, deparser=("h", *emitted))
     with pytest.raises(UnsupportedError, match="resubmit is not supported here"):
         p4.load_program(replicating.document(source))
+
+
+def test_a_header_that_the_parser_leaves_alone_may_be_emitted_twice_by_a_program_that_resubmits():
+    parser = p4.Parser("start", {"start": p4.ParserState("start", (p4.Extract("h"),))})
+    source = replace(samples.running(request(RESUBMIT)), parser=parser, deparser=("h", "extra", "extra"))
+    assert p4.load_program(replicating.document(source)).deparser.count("extra") == 2
 
 
 def test_an_egress_clone_is_refused_where_a_varbit_is_copied():

@@ -174,9 +174,9 @@ def envelope_bytes(program: Program) -> int:
 
 def check_frame_can_be_rebuilt(program: Program) -> None:
     """Refuse to resubmit unless deparsing a packet that has only been parsed gives the frame as it came."""
-    places = {name: place for place, name in enumerate(program.deparser)}
-    if len(places) < len(program.deparser):
-        raise UnsupportedError("resubmit is not supported here, since a header is emitted twice")
+    # A header that is emitted twice has no place, so the parser may not extract it.
+    emitted = program.deparser
+    places = {name: place for place, name in enumerate(emitted) if emitted.count(name) == 1}
     # For each state, the latest place in the deparser of any header that is extracted on the way there.
     latest: defaultdict[str | None, int] = defaultdict(lambda: -2, {program.parser.start: -1})
     pending = [program.parser.start]
@@ -199,13 +199,13 @@ def _place_after(step: ParserStep, reached: int, places: dict[str, int], program
         case ExtractNext(stack) if _is_emitted_from(reached, program.stacks[stack], places):
             return places[program.stacks[stack][-1]]
         case Extract(name) | ExtractNext(name):
-            fault = f"the deparser does not emit {name} where the parser finds it"
+            fault = f"the deparser does not emit {name} just once, where the parser finds it"
         case Advance():
             fault = "the parser skips bytes"
         case Verify():
             return reached
         case _:
-            changed = places.keys() & {field.header for field in writes(step, program)}
+            changed = set(program.deparser) & {field.header for field in writes(step, program)}
             if not changed:
                 return reached
             fault = f"the parser changes {min(changed)}"
