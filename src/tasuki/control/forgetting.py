@@ -25,7 +25,7 @@ from tasuki.control.inspection.arrays import clear_counters_if_due
 from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, View, items
-from tasuki.errors import TasukiError
+from tasuki.errors import ConflictError, TasukiError
 from tasuki.p4.limits import MAX_SIZE
 from tasuki.rollout import Deployment, State, Totals, owner_of
 from tasuki.rollout.counters import CopyId, Doomed, counting_copies, forget_cells
@@ -33,27 +33,38 @@ from tasuki.rollout.counters import CopyId, Doomed, counting_copies, forget_cell
 SPARE_CELLS = 4096
 """A sweep goes through all rows. So it waits until a counter has this many cells, and two for each row."""
 _LOOK_EVERY_S = 2.0
+_CLEAR_WITHIN_S = 0.02
 
 
 async def forget_counts(leader: Leader) -> None:
     """Run until cancelled. A sweep waits for its own deployment's writes, and no other waits with it."""
     sweeps: dict[str, asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_clear_when_live(leader, tasks))
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             sweeps = {name: task for name, task in sweeps.items() if not task.done()}
-            for name, each in leader.state.deployments.items():
-                if each.is_due_for_clearing and name not in sweeps:
-                    sweeps[name] = tasks.create_task(_clear(leader, each))
             for name, cell_count in _largest_direct_counters(leader.state).items():
                 if name not in sweeps and (deployment := leader.state.deployments.get(name)):
                     sweeps[name] = tasks.create_task(_sweep_while_it_pays(leader, deployment, cell_count))
 
 
+async def _clear_when_live(leader: Leader, tasks: asyncio.TaskGroup) -> None:
+    """The controller that asked for it may have given up. All that is counted until then goes too."""
+    clears: dict[str, asyncio.Task[None]] = {}
+    while True:
+        await asyncio.sleep(_CLEAR_WITHIN_S)
+        clears = {name: task for name, task in clears.items() if not task.done()}
+        for name, each in leader.state.deployments.items():
+            if each.is_due_for_clearing and name not in clears:
+                clears[name] = tasks.create_task(_clear(leader, each))
+
+
 async def _clear(leader: Leader, deployment: Deployment) -> None:
-    """The controller that asked for it does this itself, unless it has given up."""
-    with contextlib.suppress(TasukiError):
+    try:
         await clear_counters_if_due(leader, deployment)
+    except TasukiError:
+        await asyncio.sleep(_LOOK_EVERY_S)
 
 
 def _largest_direct_counters(state: State) -> dict[str, int]:
@@ -136,6 +147,8 @@ class _Rows:
                     await self._pace.step()
 
     def _new_keys(self, view: View) -> list[tuple[str, p4.TableSignature, set[bytes]]]:
+        if not view.schema.knows_direct_counters:
+            raise ConflictError("A version of an older Tasuki does not say which rows count.")
         found = []
         for name, counter in view.schema.direct_counters.items():
             table = view.schema.tables[name]

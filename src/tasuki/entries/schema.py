@@ -53,6 +53,8 @@ class Schema:
     defaults: Mapping[str, PackedCall] = field(default_factory=dict)
     direct_counters: Mapping[str, str] = field(default_factory=dict)
     unused: tuple[str, ...] = ()
+    knows_direct_counters: bool = False
+    """One that 0.3.0 stored does not."""
 
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
@@ -66,6 +68,7 @@ class Schema:
             {profile.name: profile for profile in profiles if tables.keys() >= set(profile.tables)},
             defaults,
             {name: table.direct_counter for name, table in tables.items() if table.direct_counter},
+            knows_direct_counters=True,
         )
 
     def with_unused_tables(self, left_out: Iterable[str] = ()) -> "Schema":
