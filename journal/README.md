@@ -147,6 +147,7 @@ Some of these name a part that is still open.
 - [A dead owner kept stranded flows dark](bug-a-dead-owner-kept-stranded-flows-dark.md)
 - [A dead rack leaked a generation's route entries](bug-a-dead-rack-leaked-route-entries.md)
 - [A dead rack stopped every edit](bug-a-dead-rack-stopped-every-edit.md)
+- [A dead stream to a switch was not noticed while datagrams got through](bug-a-dead-stream-was-never-noticed.md)
 - [A delete during a pause removed a const entry](bug-a-paused-delete-removed-a-const-entry.md)
 - [A direct meter's reset during a pause failed, and was applied](bug-a-meters-reset-in-a-pause-failed-and-applied.md)
 - [A drain never ended if no packet could reach the register's new owner](bug-unreachable-owner-never-confirms.md)
@@ -165,6 +166,7 @@ Some of these name a part that is still open.
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
 - [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)
 - [A held version was shown as if it served](bug-a-held-version-was-shown-as-live.md)
+- [A host that is fenced in a flip reorders a flow](bug-a-fence-in-a-flip-reorders-a-flow.md)
 - [A hung worker stopped every decision](bug-a-hung-worker-stopped-the-leader.md)
 - [A jumbo frame overran the log](bug-a-jumbo-frame-overruns-the-log.md)
 - [A kept session did not reach a new clone from egress](bug-a-kept-session-missed-new-clones.md)
@@ -189,6 +191,7 @@ Some of these name a part that is still open.
 - [A negative argument took switches down](bug-a-negative-argument-took-switches-down.md)
 - [A new deployment got packets that were sent before it existed](bug-a-new-deployment-got-earlier-packets.md)
 - [A new leader passed on an old sweep](bug-a-new-leader-passed-on-an-old-sweep.md)
+- [A new leader showed a silent rack's old counts as fresh](bug-a-new-leader-took-old-counts-for-fresh.md)
 - [A new primary lost its first packet-in](bug-a-new-primary-lost-its-first-packet-in.md)
 - [A newcomer took the primary's place when the leader changed](bug-two-primaries-across-a-leader-change.md)
 - [A packet that grew too large got no ICMP](bug-a-grown-packet-got-no-icmp.md)
@@ -196,6 +199,7 @@ Some of these name a part that is still open.
 - [A pause got a tenant past its quotas](bug-a-pause-escaped-the-quotas.md)
 - [A pause of a few seconds erased every cell](bug-pause-erases-registers.md)
 - [A pause of a switch that only forwarded erased a register in a flip](bug-broken-hand-over-erases-registers.md)
+- [A paused rack lost a live port's packets, if its VNI had had another user](bug-a-paused-rack-lost-a-live-ports-packets.md)
 - [A paused tenant's route entries were reserved by nobody](bug-a-paused-tenants-entries-were-unreserved.md)
 - [A planned stop did not count what a rack kept for a port that had yet to open](bug-stop-loses-strays.md)
 - [A planned stop or a restore forgot what served](bug-stop-forgets-what-served.md)
@@ -270,6 +274,8 @@ Some of these name a part that is still open.
 - [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
 - [After an undo, `apply` sent nothing though the entries were not the file's](bug-apply-sent-nothing-after-an-undo.md)
+- [After an upgrade, a sweep wiped the direct counts of live rows](bug-a-sweep-wiped-an-old-builds-counts.md)
+- [An abandoned `VERIFY_AND_COMMIT` cleared counters up to 2 s late](bug-an-abandoned-commit-cleared-late.md)
 - [An answered write was not live in a partition](bug-an-answered-write-was-not-live-in-a-partition.md)
 - [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
 - [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
@@ -328,6 +334,7 @@ Some of these name a part that is still open.
 - [One bad update in a large batch hung the leader](bug-one-bad-update-hung-the-leader.md)
 - [One crash emptied a register while its standby was being reprogrammed](bug-crash-beside-reprogramming-empties-register.md)
 - [One damaged etcd disk of three kept the cluster from starting](bug-damaged-etcd-disk.md)
+- [One dead spine stopped a rack's traffic to itself](bug-a-dead-spine-stopped-a-racks-own-traffic.md)
 - [One deployment's flood took all of a node's buffer](bug-one-flood-took-all-of-a-buffer.md)
 - [One flipped bit on one of etcd's disks lost acknowledged versions, or stopped the cluster](bug-flipped-bit-on-one-etcd-disk.md)
 - [One packet killed a shared switch](bug-one-packet-killed-a-shared-switch.md)
@@ -347,6 +354,7 @@ Some of these name a part that is still open.
 - [Routes between the flip and the last copy were charged to nobody](bug-routes-on-early-copies-were-charged-to-nobody.md)
 - [Setting the clock back froze the planner](bug-a-clock-set-back-froze-the-planner.md)
 - [Several slow programs held a drain for minutes](bug-several-slow-programs-held-a-drain.md)
+- [Several slow programs starved a neighbour](bug-several-slow-programs-starved-a-neighbour.md)
 - [Short rows with wide keys filled the leader](bug-wide-keys-filled-the-leader.md)
 - [Small messages swelled in the leader](bug-messages-swelled-in-the-leader.md)
 - [Small rows of a table with a wide action filled shared switches](bug-padded-rows-filled-a-switch.md)

@@ -28,3 +28,6 @@ that wakes first waits 1 s for its owner.
 `tests/simulator/test_registers.py` checks that nothing else costs a write.
 
 **Cost.** After a silence of both holders, flows wait up to 1 s longer if the owner stays away.
+
+The promise check at 670c1c1 saw it twice in one run, with the owner cut off together with its sending rack: 412 and 903 writes were undone. Of those, 45 and 50
+were of packets sent up to 1 s after the healing, which [promises.md](../docs/promises.md) rules out.

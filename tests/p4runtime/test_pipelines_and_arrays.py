@@ -13,7 +13,7 @@ from finsy.proto import gnmi, p4r
 from tests.p4runtime import test_externs
 from tests.p4runtime.test_externs import SECOND_NS, findings, members_of
 from tests.p4runtime.test_keeping import rates, submit
-from tests.p4runtime.test_truthfulness import HOST, cell, hits, with_key
+from tests.p4runtime.test_truthfulness import HOST, cell, hits, own_key, with_key
 from tests.support import externs
 from tests.support.cluster import RACKS
 from tests.support.p4runtime import INSERT, MODIFY, PROGRAM, Set, document, exact, frame, number
@@ -73,7 +73,7 @@ def test_a_register_that_serves_is_read_behind_a_held_version_that_starts_it_afr
 
 def test_a_save_that_fails_only_when_it_is_submitted_leaves_no_pause(switch):
     client = switch.rig.client
-    client.apply(switch.name, document(switch.vni), idempotency_key="taken")
+    client.apply(switch.name, document(switch.vni), idempotency_key=own_key("taken"))
     with pytest.raises(grpc.RpcError, match="already used"):
         with_key(switch.primary(), "taken").set_pipeline(Set.VERIFY_AND_SAVE)
     switch.deploy(entries={"register_entries": [{"register": "ingress.added", "value": 1}]})

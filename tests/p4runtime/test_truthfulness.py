@@ -16,16 +16,17 @@ from tests.support.waiting import eventually
 HOST = exact("hosts", 1, action("forward", 2))
 
 
-def with_key(controller, key: str):
-    """Return a second connection of the same controller, all of whose calls have an idempotency key.
+def own_key(key: str) -> str:
+    """Each test has keys of its own, since they outlast a deployment and the next has the same name."""
+    return key + digest(os.environ["PYTEST_CURRENT_TEST"].encode())
 
-    Each test has keys of its own, since they outlast a deployment and the next has the same name.
-    """
-    key += digest(os.environ["PYTEST_CURRENT_TEST"].encode())
+
+def with_key(controller, key: str):
+    """Return a second connection of the same controller, all of whose calls have an idempotency key."""
     keyed = type(controller).__new__(type(controller))
     vars(keyed).update(vars(controller))
     keyed.options = {**controller.options}
-    keyed.options["metadata"] += (("idempotency-key", key),)
+    keyed.options["metadata"] += (("idempotency-key", own_key(key)),)
     return keyed
 
 
