@@ -117,6 +117,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
+- [Another deployment's detour keeps a copy waiting for ever](bug-anothers-detour-keeps-a-copy-waiting.md)
 - [Clearing millions of counters is one step of the leader](bug-clearing-millions-of-counters.md)
 - [Failures that still cost packets, or a true reason](bug-failures-that-still-cost-packets.md)
 - [On several machines, the store of a stopped cluster cannot be reached](bug-stopped-store-on-several-machines.md)

@@ -1,6 +1,6 @@
 # A stop gave away the room of a detour, and the start overloaded a link
 
-**Seen.** The simulator's `--stops`, seed 22, in a run by the lead developer. A deployment went round a drained switch and round one that
+**Seen.** The simulator's `--stops`, seed 22, in a run of the whole suite. A deployment went round a drained switch and round one that
 was being reprogrammed. Another was admitted during the stop, onto the same link, and the first one's start overloaded that.
 
 **Cause.** A stop reserved a way round only if it avoided nothing but drained switches.

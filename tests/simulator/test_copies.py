@@ -56,3 +56,9 @@ def test_the_checks_notice_a_leader_that_forgets_the_copies_which_a_failed_switc
     monkeypatch.setattr(losses, "_failed_copiers", lambda situation, closed: [])
     with pytest.raises(BrokenPromiseError, match=NO_DROPS):
         run_stormy_seeds()
+
+
+@pytest.mark.xfail(reason="A switch is never drained for one deployment, since another's detour has no room.")
+def test_a_copy_is_loaded_though_anothers_detour_is_tight():
+    """Any change can shift this history, so that it passes proves nothing."""
+    CopyingWorld.of(1300103).run()
