@@ -110,6 +110,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 - [A slow leader may never finish an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
+- [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A copy that a drain has just loaded can take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
 - [A flipped bit can spread to an etcd member that was long away](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A new store that has counted further replaces the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
