@@ -112,7 +112,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A copy that a drain has just loaded can take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
-- [A flipped bit can spread to an etcd member that was long away](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A new store that has counted further replaces the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
 - [A restore can overload a link if a switch on a reserved detour is dead](bug-a-restore-overloads-a-second-detour.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
@@ -163,6 +162,7 @@ Some of these name a part that is still open.
 - [A dry run refused writes](bug-a-dry-run-refused-writes.md)
 - [A failed atomic batch made a version](bug-a-failed-atomic-batch-made-a-version.md)
 - [A file that another user had left received the secrets](bug-a-planted-file-got-the-secrets.md)
+- [A flipped bit spread to an etcd member that was long away, and the sound one was wiped](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A forbidden sender filled a tenant's socket](bug-a-forbidden-sender-filled-a-tenants-socket.md)
 - [A gNMI subscriber was never told of ports that an edit adds or removes](bug-a-subscriber-missed-new-ports.md)
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)

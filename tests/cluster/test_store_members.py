@@ -15,11 +15,12 @@ import pytest
 
 from tasuki.cluster import running_machine
 from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.audit import failing_keys, should_give_way
 from tasuki.cluster.etcd.damage import database_file, is_damaged
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
-from tasuki.errors import UnavailableError
-from tasuki.store import Timing, campaign, open_store
+from tasuki.errors import DamagedError, UnavailableError
+from tasuki.store import Timing, campaign, open_store, read_ledger, read_store
 from tasuki.store.backends.etcd_rpc import messages
 from tasuki.store.backends.interface import KeyRange, Write
 from tests.cluster.store_members import (
@@ -174,7 +175,68 @@ async def test_a_member_with_a_flipped_bit_is_found_out_and_starts_afresh(file, 
     assert [member for member in MEMBERS if (cluster.state.disk(member) / "damaged").exists()] == [damaged]
 
 
-@pytest.mark.xfail(reason="etcd sends a member that lags far its leader's database, with any damage in it.")
+def set_aside(cluster):
+    return [member for member in MEMBERS if (cluster.state.disk(member) / "damaged").exists()]
+
+
+@pytest.mark.parametrize("text", [b'"epoch":1', b"the value", b"1.changes"], ids=["head", "record", "key"])
+async def test_damage_that_has_spread_to_two_members_is_never_read_and_is_mended_from_the_third(file, text):
+    with running_members(file) as cluster:
+        await lead_and_commit(cluster, {"early": b"the value"})
+        await stop_with_all_in_the_database(cluster)
+    for member in (A, C):  # as after one has been sent the other's database
+        flip_a_bit(cluster.state.disk(member), text)
+    with running_machine(file, "here", cluster.state.path) as cluster:
+        async with open_store(cluster.store_url()) as store:
+            assert await once_available(lambda: read_ledger(store)) == {"early": b"the value"}
+            assert (await once_available(lambda: read_store(store))).epoch == 1
+        eventually(lambda: B in set_aside(cluster) or len(set_aside(cluster)) == 2)
+        assert set_aside(cluster) == [A, C]
+        for member in MEMBERS:
+            await read_from(cluster, member, "head")
+        cluster.stop(B)
+        assert await lead_and_commit(cluster, {}) == {"early": b"the value"}
+
+
+async def test_damage_that_all_members_have_is_reported(file):
+    with running_members(file) as cluster:
+        await lead_and_commit(cluster, {"early": b"the value"})
+        await stop_with_all_in_the_database(cluster)
+    for member in MEMBERS:
+        flip_a_bit(cluster.state.disk(member), b"the value")
+    with running_members(file) as cluster:
+        async with open_store(cluster.store_url()) as store:
+            with pytest.raises(DamagedError):
+                await once_available(lambda: read_ledger(store))
+
+
+def test_no_member_gives_way_to_others_that_fail_a_sum_which_it_passes():
+    sets = [set(), {b"x"}, {b"y"}, {b"x", b"y"}]
+    for own, first, second, is_outvoted in itertools.product(sets, sets, sets, (False, True)):
+        if should_give_way(own, [first, second], is_outvoted=is_outvoted):
+            assert first <= own or second <= own
+            assert own or not (first or second)
+
+
+async def test_what_an_earlier_version_wrote_is_read_and_is_given_sums(file):
+    old = {f"old/{number:03}": b"saved" for number in range(40)}
+    with running_members(file) as cluster:
+        with connect(cluster, A) as connection:
+            for key, value in old.items():
+                put = messages.PutRequest(key=f"tasuki/{key}".encode(), value=value)
+                await once_available(partial(connection.call, "KV/Put", put, timeout_s=30))
+        await stop_with_all_in_the_database(cluster)
+        for member in MEMBERS:
+            cluster.start(member)
+        for key in old:
+            while await read_from(cluster, B, f"{key}\0") is None:  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+        async with open_store(cluster.store_url()) as store:
+            assert await once_available(lambda: store.scan(KeyRange.under("old/"))) == old
+        with connect(cluster, B) as connection:
+            assert await once_available(lambda: failing_keys(connection)) == set()
+
+
 async def test_a_flipped_bit_does_not_spread_to_a_member_that_was_long_away(file):
     with running_members(file) as cluster:
         await acknowledge(cluster, "the key")

@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from tasuki.cluster.etcd.admission import Standing, may_vote
-from tasuki.cluster.etcd.audit import until_outvoted
+from tasuki.cluster.etcd.audit import failing_keys, until_found_damaged
 from tasuki.cluster.etcd.damage import committed_before_damage, database_file
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
@@ -33,6 +33,8 @@ _COMPLAIN_EVERY_S = 10.0
 _CRASHES_OF_A_FAILING_MEMBER = 3
 """So many in a row, each within `_STEADY_AFTER_S` of its start."""
 _STEADY_AFTER_S = 60.0
+_FAR_BEHIND_ENTRIES = 1_000
+"""From here on a member may well be sent a whole database, and then to read that first costs no more."""
 
 _TUNING = {
     "heartbeat-interval": 50,
@@ -73,12 +75,14 @@ class Member:
         self._started_s = 0.0
         self._early_crashes = 0
         self._has_started_afresh = False
-        self._is_outvoted = False
+        self._is_found_damaged = False
         self._examination: tuple[_Identity, asyncio.Task[LogPosition | None]] | None = None
         self.command = (etcd, "--config-file", str(self._settings_file))
 
     async def admit(self, release: Callable[[], None]) -> None:
         """Call `release`, which lets `command` run, once that is safe (see `admission`)."""
+        if not self._in_doubt():
+            await self._give_the_lead_to_the_sounder()
         founding = await self._wait_for_admission() if self._in_doubt() else False
         settings = msgspec.json.encode(self.settings(founding=founding))
         try:
@@ -97,9 +101,9 @@ class Member:
             own, *others = (
                 stack.enter_context(closing(self._connect(name))) for name in [self._name, *self._others]
             )
-            await until_outvoted(own, others)
-        log.error("a store member holds other data than the two that agree", name=self._name)
-        self._is_outvoted = True
+            await until_found_damaged(own, others, rank=self.blueprint.names(Role.STORE).index(self._name))
+        log.error("a store member holds damaged data", name=self._name)
+        self._is_found_damaged = True
         kill()
 
     @property
@@ -110,7 +114,7 @@ class Member:
     def note_running(self) -> None:
         self._seal_at_start = _identify([self._seal])
         self._running, self._started_s = True, time.monotonic()
-        self._is_outvoted = False
+        self._is_found_damaged = False
 
     def note_exit(self, *, crashed: bool) -> None:
         """A disk is trusted if its etcd was killed, and it is still the disk that etcd was started on."""
@@ -119,7 +123,7 @@ class Member:
             is_early = crashed and time.monotonic() < self._started_s + _STEADY_AFTER_S
             self._early_crashes = self._early_crashes + 1 if is_early else 0
             self._has_started_afresh &= is_early
-            if not crashed and not self._is_outvoted and self._seal_at_start == _identify([self._seal]):
+            if not crashed and not self._is_found_damaged and self._seal_at_start == _identify([self._seal]):
                 self.vouch_for_disk()
 
     def vouch_for_disk(self) -> None:
@@ -172,8 +176,9 @@ class Member:
         while True:
             with suppress(UnavailableError):
                 await self._see_others_catch_up()
-                if self._is_outvoted or (self._is_failing() and not self._has_started_afresh):
+                if self._is_found_damaged or (self._is_failing() and not self._has_started_afresh):
                     self._set_disk_aside()
+                await self._give_the_lead_to_the_sounder()
                 return False
             with suppress(OSError, msgspec.DecodeError):
                 standings = {name: await self._ask_witness(name) for name in [self._name, *self._others]}
@@ -210,17 +215,22 @@ class Member:
                 await connection.call(
                     "KV/Range", messages.RangeRequest(key=b"any"), timeout_s=_CALL_TIMEOUT_S
                 )
-            status = await first.call(
-                "Maintenance/Status", messages.StatusRequest(), timeout_s=_CALL_TIMEOUT_S
-            )
-            leader, follower = (
-                (first, second) if status.leader == status.header.member_id else (second, first)
-            )
-            status = await follower.call(
-                "Maintenance/Status", messages.StatusRequest(), timeout_s=_CALL_TIMEOUT_S
-            )
-            move = messages.MoveLeaderRequest(targetID=status.header.member_id)
-            await leader.call("Maintenance/MoveLeader", move, timeout_s=_WITNESS_TIMEOUT_S)
+            await _hand_over(*await _leader_first(first, second))
+
+    async def _give_the_lead_to_the_sounder(self) -> None:
+        """A member that lags far is sent its leader's database, which should not be a damaged one.
+
+        If the others do not answer, the quorum may need this member at once. The audit then mends it later.
+        """
+        first, second = map(self._connect, self._others)
+        with closing(first), closing(second), suppress(UnavailableError, OSError):
+            leader, follower = await _leader_first(first, second)
+            latest = (await _status(follower)).raftIndex
+            if latest - (await asyncio.to_thread(log_position, self._disk)).index < _FAR_BEHIND_ENTRIES:
+                return
+            if (failures := await failing_keys(leader)) and await failing_keys(follower) < failures:
+                log.warning("etcd's leader holds damaged data, and must hand over", returning=self._name)
+                await _hand_over(leader, follower)
 
     async def _ask_witness(self, name: str) -> Standing:
         address = self.blueprint.address(name, "witness")
@@ -267,6 +277,20 @@ class Member:
         if self._running:
             return False
         return not self._trusted_disk or self._trusted_disk != _identify(log_files(self._disk))
+
+
+async def _status(member: EtcdConnection) -> Any:
+    return await member.call("Maintenance/Status", messages.StatusRequest(), timeout_s=_CALL_TIMEOUT_S)
+
+
+async def _leader_first(one: EtcdConnection, other: EtcdConnection) -> tuple[EtcdConnection, EtcdConnection]:
+    status = await _status(one)
+    return (one, other) if status.leader == status.header.member_id else (other, one)
+
+
+async def _hand_over(leader: EtcdConnection, follower: EtcdConnection) -> None:
+    move = messages.MoveLeaderRequest(targetID=(await _status(follower)).header.member_id)
+    await leader.call("Maintenance/MoveLeader", move, timeout_s=_WITNESS_TIMEOUT_S)
 
 
 def _identify(files: list[Path]) -> _Identity:

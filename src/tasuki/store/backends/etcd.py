@@ -7,6 +7,9 @@ etcd does not notice a changed bit in a member's database, and each member decid
 copy. So a read counts only if two members give it. A swap's result is read back in that way too, unless it
 succeeded from the value that our own last swap left, which all sound members had.
 
+Two members can have the same damage, if one was sent the other's database. So an answer that fails our
+checksums (`etcd_sums`) on both counts only if every member gives it. Then there is no better copy.
+
 Once a member's file has reached its quota, etcd raises an alarm, and takes no write until that is lifted.
 Whoever meets it compacts the history, has each member shrink its file, and lifts it.
 """
@@ -19,14 +22,15 @@ from typing import Any, NamedTuple
 import structlog
 
 from tasuki.errors import UnavailableError
+from tasuki.store.backends import etcd_sums
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.store.backends.interface import KeyRange, TlsFiles, Usage, Write
 
-_PREFIX = b"tasuki/"
+_PREFIX = etcd_sums.PREFIX
 _SHORTEST_DEADLINE_S = 0.4
 _LONGEST_DEADLINE_S = 3.0
 _SLOWEST_BYTES_PER_S = 1 << 20
-_PAGE_KEYS = 128
+_PAGE_KEYS = 256
 _FEWEST_TO_OUTVOTE_ONE = 3
 _PAGE_ALLOWANCE_S = 1.0
 _DEFAULT_QUOTA_BYTES = 2 << 30
@@ -38,11 +42,12 @@ log = structlog.get_logger()
 
 
 class _Found(NamedTuple):
-    """What a read gave at `revision`, and whether its limit left `more`."""
+    """What a read gave at `revision`, without the sums. If its limit left more, that begins at `rest`."""
 
     pairs: dict[bytes, bytes]
-    more: bool
+    rest: bytes | None
     revision: int
+    fails_a_sum: bool
 
     def by_name(self) -> dict[str, bytes]:
         return {key.removeprefix(_PREFIX).decode(): value for key, value in self.pairs.items()}
@@ -61,7 +66,8 @@ class EtcdStore:
         self._recovery: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
-        return (await self._read([messages.RangeRequest(key=_encode(key))])).by_name().get(key)
+        request = messages.RangeRequest(key=_encode(key), range_end=etcd_sums.after(_encode(key)))
+        return (await self._read([request])).by_name().get(key)
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
         self._scans_under_way += 1
@@ -78,9 +84,9 @@ class EtcdStore:
         while True:
             page = await self._read([request], revision=revision, allowance_s=_PAGE_ALLOWANCE_S)
             found.update(page.by_name())
-            if not page.more:
+            if not page.rest:
                 return found
-            request.key, revision = max(page.pairs) + b"\0", page.revision
+            request.key, revision = page.rest, page.revision
 
     async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
         scans = [
@@ -94,8 +100,9 @@ class EtcdStore:
             delete = request.success.add().request_delete_range
             delete.key, delete.range_end = _encode(keys.start), _encode(keys.end)
         for name, value in [(key, new), *write.puts.items()]:
-            put = request.success.add().request_put
-            put.key, put.value = _encode(name), value
+            for pair in (_encode(name), value), etcd_sums.sum_pair(_encode(name), value):
+                put = request.success.add().request_put
+                put.key, put.value = pair
         reply = await self._call("KV/Txn", request, allowance_s=request.ByteSize() / _SLOWEST_BYTES_PER_S)
         found = new if reply.succeeded and (key, old) == self._last_swapped else await self.get(key)
         if found == new:
@@ -181,6 +188,8 @@ class EtcdStore:
                 answers = await _ask_each(asked, ranges, max(each.revision for each in found), timeout_s)
                 found = [answer for answer in answers if isinstance(answer, _Found)]
             if len(found) == needed and _agree(*found):
+                if all(each.fails_a_sum for each in found):
+                    await _require_agreement(order[needed:], ranges, found, timeout_s)
                 self._note_answer(order if failures else self._by_preference)
                 return found[0]
             failures.append("Two members of etcd did not give the same answer.")
@@ -225,21 +234,39 @@ async def _ask_each(
                 parts = [answer.response_range for answer in reply.responses]
         except UnavailableError as error:
             return error
-        pairs = {pair.key: pair.value for part in parts for pair in part.kvs}
-        return _Found(pairs, any(part.more for part in parts), revision or reply.header.revision)
+        pairs = [pair for part in parts for pair in etcd_sums.whole_pairs(part)]
+        return _Found(
+            {pair.key: pair.value for pair in pairs if not etcd_sums.is_sum(pair.key)},
+            rest=etcd_sums.after(pairs[-1].key) if pairs and any(part.more for part in parts) else None,
+            revision=revision or reply.header.revision,
+            fails_a_sum=bool(etcd_sums.failing(pairs, keys_only=any(keys.keys_only for keys in ranges))),
+        )
 
     return await asyncio.gather(*map(ask, members))
+
+
+async def _require_agreement(
+    others: Sequence[EtcdConnection], ranges: Sequence[Any], found: Sequence[_Found], timeout_s: float
+) -> None:
+    """Raise unless all other members give this damaged answer too."""
+    for answer in await _ask_each(others, ranges, found[0].revision, timeout_s):
+        if not isinstance(answer, _Found) or not _agree(found[0], answer):
+            raise UnavailableError("Two members of etcd hold damaged data, which another may hold intact.")
 
 
 def _agree(first: _Found, second: _Found | None = None) -> bool:
     """The revisions matter only if further pages are to be read at one."""
     if second is None:
         return True
-    return first == second if first.more or second.more else first.pairs == second.pairs
+    if (first.pairs, first.rest) != (second.pairs, second.rest):
+        return False
+    return not first.rest or first.revision == second.revision
 
 
 def _encode(key: str) -> bytes:
-    return _PREFIX + key.encode()
+    """A range's bound that lies just beyond a key must lie beyond its sum too."""
+    encoded = _PREFIX + key.encode()
+    return etcd_sums.after(encoded) if etcd_sums.is_sum(encoded) else encoded
 
 
 def _holds(key: str, value: bytes | None) -> Any:

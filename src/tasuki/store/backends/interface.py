@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol, Self
 
-# Both are well inside etcd's default limits of 128 operations and 1.5 MiB to a request.
-MAX_OPERATIONS = 100
+# Both are inside etcd's default limits of 128 operations and 1.5 MiB to a request. A put there takes two.
+MAX_OPERATIONS = 60
 MAX_WRITE_BYTES = 512 << 10
 
 
