@@ -85,7 +85,6 @@ def test_a_controller_that_stops_reading_loses_only_its_own_packets(switch, new_
     assert other.rig.client.deployment(other.name).drops == {}
 
 
-@pytest.mark.xfail(reason="Only the endpoint counts packet-ins, and these have left it.")
 def test_packet_ins_that_the_leader_holds_when_a_stream_ends_are_counted(switch):
     controller, received = switch.primary(), 0
     controller.write((INSERT, TO_CONTROLLER))
@@ -101,7 +100,7 @@ def test_packet_ins_that_the_leader_holds_when_a_stream_ends_are_counted(switch)
             received += controller.receive().HasField("packet")
     time.sleep(LONGEST_WAIT_S + 5)  # The endpoint's queue expires, and counts may be 5 s behind.
     deployment = switch.rig.client.deployment(switch.name)
-    assert received + sum(deployment.drops.values()) >= deployment.delivered
+    assert received + sum(deployment.drops.values()) == deployment.delivered
 
 
 def test_a_queue_admits_its_rate_and_counts_the_rest_by_why():

@@ -12,6 +12,7 @@ import pytest
 from finsy.proto import gnmi, p4r
 
 from tasuki.control.p4runtime import streams
+from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.p4runtime.switch import Controllers
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
@@ -224,3 +225,16 @@ def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_at_the_next(tmp_pat
         assert with_key(controller, "first").write(*batch(1)) == later.result() == ["OK", "OK"]
         row, register = controller.read(exact("hosts", 1), cell(0))
         assert row.action.action.params[0].value == register.data.bitstring
+
+
+async def test_packet_ins_that_one_role_is_passed_over_for_are_counted_once():
+    told, response = asyncio.Queue(), p4r.StreamMessageResponse()
+    loans, (fast, slow, slower) = Loans(told.put), (streams.Controller(None) for _ in range(3))
+    for behind in (slow, slower):
+        behind.offer([response] * streams.MOST_QUEUED)
+    loan = loans.add("loan", 2, [fast, slow, slower])
+    for each in (fast, slow, slower):
+        each.offer([response] * 2, loan)
+    for _ in range(2):
+        loan.note_sent(fast)
+    assert await told.get() == {"loan": 2}

@@ -1,7 +1,7 @@
 """The packets that wait at an endpoint for one deployment's controller.
 
 Each deployment has its own queue and its own rate, so no tenant can take another's share of the control
-plane. All that is dropped on the way to a controller is dropped here, where it can be counted.
+plane. All that is dropped on the way to a controller is counted here.
 """
 
 import itertools
@@ -14,6 +14,8 @@ MOST_PPS = 2000
 """Of one deployment's packet-ins, and of one controller's packet-outs."""
 MOST_WAITING = 1024
 LONGEST_WAIT_S = 1.0
+RENEW_LOANS_EVERY_S, LONGEST_LOAN_S = 0.5, 3.0
+"""What the leader has fetched counts as unread if it says nothing of it for so long."""
 
 OVER_RATE = "cpu_over_rate"
 UNREAD = "cpu_unread"

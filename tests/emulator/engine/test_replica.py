@@ -203,7 +203,6 @@ def test_the_row_of_an_empty_group_makes_a_miss_and_no_shorter_prefix_wins():
         assert runner.process(1, samples.frame(a=key), NOW_US)[1] == outcome.frame
 
 
-@pytest.mark.xfail(reason="The splitter counts on a hit running an action.", strict=True)
 def test_the_row_of_an_empty_group_counts_a_hit():
     selector, key = p4.Calculation("identity", (samples.B,)), p4.Key("a", samples.A, "exact")
     table = p4.Table("hops", (key,), (p4.Action("go"),), None, None, selector=selector, direct_counter="hits")
@@ -216,5 +215,8 @@ def test_the_row_of_an_empty_group_counts_a_hit():
     runner = segment.bind(segment.load_bank(p4.Entries()))
     feed(runner, [record_of(1, transaction.changes())])
     runner.meet(1)
-    runner.process(1, samples.frame(a=1), NOW_US)
-    assert segment.counters()
+    for key in (1, 2, 1):
+        runner.process(1, samples.frame(a=key), NOW_US)
+    assert segment.counters() == {
+        "hits": {p4.row_id((p4.Masked(1, 0xFF),), 0): (2, 2 * len(samples.frame()))}
+    }

@@ -4,17 +4,44 @@ import asyncio
 from contextlib import closing
 
 from tasuki.emulator.node.cpu_ports import CpuPorts
-from tasuki.forwarding.cpu_port import PacketsIn
+from tasuki.forwarding.cpu_port import LONGEST_LOAN_S, UNREAD, PacketsIn
 from tasuki.forwarding.packets import record
 
 
 async def test_a_fetch_that_was_waiting_leaves_a_packet_for_the_next():
     with closing(CpuPorts(lambda *_: None)) as ports:
-        abandoned = asyncio.create_task(ports.fetch("app", 60))
+        abandoned = asyncio.create_task(ports.fetch("app", 60, "one"))
         await asyncio.sleep(0)
         ports.put(PacketsIn("app", record(0, b"frame"), 1))
         assert await abandoned == []
-        assert await ports.fetch("app", 0) == [b"frame"]
+        assert await ports.fetch("app", 0, "two") == [b"frame"]
+
+
+async def lent(ports: CpuPorts, loan: str, packets: int) -> None:
+    ports.put(PacketsIn("app", record(0, b"frame") * packets, packets))
+    assert len(await ports.fetch("app", 0, loan)) == packets
+
+
+async def test_what_controllers_have_missed_of_a_loan_is_counted_once():
+    counted = []
+    with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
+        await lent(ports, "some", 5)
+        await lent(ports, "none", 5)
+        for _ in range(2):
+            ports.settle({"some": 2, "none": 0})
+        assert counted == [("app", UNREAD, 2)]
+
+
+async def test_what_a_dead_leader_had_fetched_is_counted_and_a_renewed_loan_is_not():
+    counted = []
+    with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
+        await lent(ports, "forgotten", 3)
+        await lent(ports, "renewed", 5)
+        for _ in range(round(8 * LONGEST_LOAN_S)):
+            ports.close()  # Its timer's turns are taken by hand.
+            ports._expire()
+            ports.settle({"renewed": None})
+        assert counted == [("app", UNREAD, 3)]
 
 
 def test_packet_outs_that_are_sent_again_are_passed_over():

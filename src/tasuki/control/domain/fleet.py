@@ -195,10 +195,13 @@ class Fleet:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
         return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
 
-    async def fetch_packets_in(self, endpoint: str, deployment: str) -> list[bytes]:
-        """Gives those that are there. With none, it waits a while for one to come, and gives none."""
-        answer = await self._ask(endpoint, externs.PacketInOrder(deployment, _FETCH_WAIT_S), _FETCH_WAIT_S)
-        return msgspec.json.decode(answer, type=list[bytes])
+    async def fetch_packets_in(self, endpoint: str, deployment: str, loan: str) -> list[bytes]:
+        """Borrows those that are there. With none, it waits a while for one to come, and gives none."""
+        order = externs.PacketInOrder(deployment, _FETCH_WAIT_S, loan)
+        return msgspec.json.decode(await self._ask(endpoint, order, _FETCH_WAIT_S), type=list[bytes])
+
+    async def settle_packets_in(self, endpoint: str, missed: Mapping[str, int | None]) -> None:
+        await self._ask(endpoint, externs.SettleOrder(missed))
 
     async def fetch_digests(
         self, node: str, segment: str, after_us: int, gathered_us: Mapping[str, int] | None = None

@@ -24,6 +24,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import notifying
+from tasuki.control.p4runtime.loans import Loan, Loans
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
@@ -59,7 +60,7 @@ class Controller:
         self._confirmation: p4r.StreamMessageResponse | None = None
         self._behind_since_s = 0.0
         self._is_owed_standing = False
-        self._responses: deque[p4r.StreamMessageResponse] = deque()
+        self._responses: deque[tuple[p4r.StreamMessageResponse, Loan | None]] = deque()
         self._has_news = asyncio.Event()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
@@ -73,13 +74,20 @@ class Controller:
         """Whether it lacks room and has only just had nothing to read, so it may be fast enough."""
         return not self.has_room and time.monotonic() < self._behind_since_s + _CATCH_UP_WITHIN_S
 
-    def offer(self, responses: Iterable[p4r.StreamMessageResponse]) -> None:
-        """Queue some messages, unless the controller is too far behind."""
+    def offer(self, responses: Iterable[p4r.StreamMessageResponse], loan: Loan | None = None) -> None:
+        """Queue some messages, unless the controller is too far behind. Packet-ins come with their loan."""
         if self.has_room:
             if not self._responses:
                 self._behind_since_s = time.monotonic()
-            self._responses.extend(responses)
+            self._responses.extend((response, loan) for response in responses)
             self._wake()
+        elif loan:
+            loan.write_off(self)
+
+    def write_off_the_rest(self) -> None:
+        """Its stream has ended."""
+        for loan in {loan for _, loan in self._responses if loan}:
+            loan.write_off(self)
 
     def tell_standing(self) -> None:
         """It is sent ahead of all that waits, and as it is by then."""
@@ -109,7 +117,11 @@ class Controller:
                 self._confirmation = None
                 await calls.send(call, confirmation)
             elif self._responses:
-                await calls.send(call, self._responses.popleft())
+                response, loan = self._responses[0]
+                await calls.send(call, response)
+                self._responses.popleft()
+                if loan:
+                    loan.note_sent(self)
             else:
                 self._is_idle.set()
                 self._has_news.clear()
@@ -146,6 +158,7 @@ async def serve(switch: Switch, call: Call) -> None:
         raise calls.first_of(errors) from None
     finally:
         _leave(controller)
+        controller.write_off_the_rest()
         if streams.get(key) is controller:
             del streams[key]
 
@@ -309,8 +322,9 @@ async def _fetch_packets_in(switch: Switch) -> None:
 
 
 async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
+    fleet, name = switch.leader.fleet, secrets.token_hex(8)
     try:
-        frames = await switch.leader.fleet.fetch_packets_in(endpoint, switch.found.id)
+        frames = await fleet.fetch_packets_in(endpoint, switch.found.id, name)
     except (ConflictError, NotFoundError, UnavailableError):
         await asyncio.sleep(_RETRY_AFTER_S)
         return
@@ -319,7 +333,12 @@ async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
     # An edit may have gone live while this waited.
     serving = _cpu_port_of(switch)
     header = (await switch.config((serving[0] if serving else release).version)).pipeline.packet_in
-    _offer(switch, [p4r.StreamMessageResponse(packet=header.to_packet_in(frame)) for frame in frames])
+    responses = [p4r.StreamMessageResponse(packet=header.to_packet_in(frame)) for frame in frames]
+    loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
+    receivers = _receivers(switch)
+    loan = loans.add(name, len(frames), list(receivers))
+    for receiver in receivers:
+        receiver.offer(responses, loan)
 
 
 # What every role's primary gets

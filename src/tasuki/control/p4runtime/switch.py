@@ -18,6 +18,7 @@ from grpclib.exceptions import GRPCError
 from tasuki.control.callers import require_token
 from tasuki.control.http.access import RequestContext
 from tasuki.control.leader import Leader
+from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.pipeline_configs import Config, load_config
 from tasuki.entries.items import encode
 from tasuki.errors import DeposedError, NotFoundError
@@ -60,8 +61,8 @@ class Pipelines:
 class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
-    `digest_lists` are by the digest's id, and `idle_watches` by the table's name. The primaries that the
-    arbiter has inherited are waited for until `inherited_until_s`.
+    `digest_lists` are by the digest's id, `idle_watches` by the table's name, and `loans` by endpoint. The
+    primaries that the arbiter has inherited are waited for until `inherited_until_s`.
     """
 
     arbiter: Arbiter = field(default_factory=Arbiter)
@@ -70,6 +71,7 @@ class Controllers:
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     digest_lists: dict[int, DigestLists] = field(default_factory=dict)
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
+    loans: dict[str, Loans] = field(default_factory=dict)
     inherited_until_s: float = 0.0
     _changes: set[asyncio.Event] = field(default_factory=set)
     _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = field(

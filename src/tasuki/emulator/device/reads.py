@@ -82,8 +82,11 @@ async def answer(device: Device, query: Query) -> bytes:
             return b""
         case externs.SampleOrder(deployment, goes_on):
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
-        case externs.PacketInOrder(deployment, wait_s):
-            return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
+        case externs.PacketInOrder(deployment, wait_s, loan):
+            return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s, loan))
+        case externs.SettleOrder(missed):
+            device.node.cpu_ports.settle(missed)
+            return b""
 
 
 async def _counters(

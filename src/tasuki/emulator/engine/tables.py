@@ -19,6 +19,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.indexes import KeyLayout, Row, build_index, pad_to_cache_line
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
 from tasuki.p4 import Call, Entries, Entry, Masked, Table, is_added, row_id
@@ -169,7 +170,8 @@ def lay_out(
     for number, form in enumerate(formats):
         rows, ranks[form.name] = _rows(form, rows_of(tables[form.name], entries), words)
         default = entries.of(form.name).default or form.default
-        words[number] = _append_table(form, rows, _data(form, 0, [default], words, hit=False), words)
+        miss = _data(form, RowCounters.NO_SLOT, [default], words, hit=False)
+        words[number] = _append_table(form, rows, miss, words)
     return words, ranks
 
 

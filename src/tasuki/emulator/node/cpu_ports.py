@@ -1,4 +1,4 @@
-"""An endpoint's side towards tenants' controllers: their packet-ins, until the leader fetches them.
+"""An endpoint's side towards tenants' controllers: their packet-ins, until the leader has passed them on.
 
 It also remembers how far each controller's packet-outs have come, since a new leader may send some again.
 """
@@ -8,14 +8,24 @@ import contextlib
 import time
 import weakref
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
 from cachetools import LRUCache
 
-from tasuki.forwarding.cpu_port import LONGEST_WAIT_S, UNREAD, ControllerQueue, PacketsIn
+from tasuki.forwarding.cpu_port import LONGEST_LOAN_S, LONGEST_WAIT_S, UNREAD, ControllerQueue, PacketsIn
 
 _MOST_IN_A_FETCH = 256
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
 _EXPIRE_EVERY_S = LONGEST_WAIT_S / 4
+
+
+@dataclass(slots=True)
+class _Loan:
+    """Packet-ins that the leader has fetched. Silence counts only while this process runs."""
+
+    deployment: str
+    packets: int
+    silent_s: float = 0.0
 
 
 class CpuPorts:
@@ -24,6 +34,7 @@ class CpuPorts:
     def __init__(self, count_drops: Callable[[str, str, int], None]) -> None:
         self._count_drops = count_drops
         self._queues: dict[str, ControllerQueue] = {}
+        self._loans: dict[str, _Loan] = {}
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
         self._next_numbers: LRUCache[str, LRUCache[str, int]] = LRUCache(_MOST_DEPLOYMENTS)
         self._next_expiry: asyncio.TimerHandle | None = None
@@ -52,20 +63,32 @@ class CpuPorts:
             enter(fresh)
             next_numbers[sender] = max(frames) + 1
 
-    async def fetch(self, deployment: str, wait_s: float) -> list[bytes]:
-        """Return the oldest frames. If none is there, return none as soon as one comes, or after `wait_s`.
+    async def fetch(self, deployment: str, wait_s: float, loan: str) -> list[bytes]:
+        """Lend the oldest frames. If none is there, return none as soon as one comes, or after `wait_s`.
 
         A fetch that has waited takes nothing, since the stream that it was for may have ended meanwhile.
         """
         if queue := self._queues.get(deployment):
-            return queue.take(_MOST_IN_A_FETCH)
+            frames = queue.take(_MOST_IN_A_FETCH)
+            self._loans[loan] = _Loan(deployment, len(frames))
+            return frames
         arrival = self._arrivals.setdefault(deployment, asyncio.Event())
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(arrival.wait(), wait_s)
         return []
 
+    def settle(self, missed: Mapping[str, int | None]) -> None:
+        """Count what controllers have missed of each loan, once. None renews a loan."""
+        for name in missed.keys() & self._loans.keys():
+            if (packets := missed[name]) is None:
+                self._loans[name].silent_s = 0.0
+                continue
+            loan = self._loans.pop(name)
+            if packets:
+                self._count_drops(loan.deployment, UNREAD, packets)
+
     def _expire_later(self) -> None:
-        if self._queues and not self._next_expiry:
+        if (self._queues or self._loans) and not self._next_expiry:
             self._next_expiry = asyncio.get_running_loop().call_later(_EXPIRE_EVERY_S, self._expire)
 
     def _expire(self) -> None:
@@ -75,4 +98,7 @@ class CpuPorts:
                 self._count_drops(deployment, UNREAD, dropped)
             if queue.is_idle(now_s):
                 del self._queues[deployment]
+        for loan in self._loans.values():
+            loan.silent_s += _EXPIRE_EVERY_S
+        self.settle({name: it.packets for name, it in self._loans.items() if it.silent_s >= LONGEST_LOAN_S})
         self._expire_later()

@@ -216,7 +216,10 @@ class Interpreter:
         """Run an entry's action, or the default one, and return the next node."""
         if entry is None:
             call = self.entries.of(table.name).default or table.default
-        elif not entry.calls:  # Its group is empty, which makes a miss.
+        elif not entry.calls:  # Its group is empty, which makes a miss. Its row counts all the same.
+            if table.direct_counter is not None:
+                cell = row_id(entry.match, entry.priority)
+                self.state.count((table.direct_counter, cell), packet.counted_bytes())
             entry, call = None, table.default
         else:
             call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]

@@ -231,10 +231,17 @@ class SampleOrder(_Query, frozen=True):
 
 
 class PacketInOrder(_Query, frozen=True):
-    """Takes the frames that have left by a deployment's CPU port, as soon as there are any."""
+    """Borrows the frames that have left by a deployment's CPU port, as soon as there are any."""
 
     deployment: str
     wait_s: float
+    loan: str
+
+
+class SettleOrder(_Query, frozen=True):
+    """Says how many packet-ins of each loan a controller has missed, or None while some still wait."""
+
+    missed: Mapping[str, int | None]
 
 
 class RecableOrder(_Query, frozen=True):
@@ -253,6 +260,7 @@ Order = (
     | SampleOrder
     | PacketOutOrder
     | PacketInOrder
+    | SettleOrder
 )
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 

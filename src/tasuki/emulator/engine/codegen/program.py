@@ -24,6 +24,7 @@ from tasuki.emulator.engine.codegen.forks import Forks
 from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
+from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.indexes import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
 from tasuki.emulator.engine.tables import Argument, RowFormat, Shape, arguments_of
@@ -237,6 +238,9 @@ class _ProgramCode:
             self._code.place(label)
             if sequel.counted:
                 self._count_hit(table, in_words(data.start))
+            elif table.selector and table.direct_counter is not None:  # The row of an empty group counts too.
+                with self._out.only_if(apply("!=", in_words(data.start), RowCounters.NO_SLOT)):
+                    self._out.count(Region("direct", table.name), in_words(data.start))
             self._action(sequel, call[dispatches])
             if any(isinstance(statement, p4.Exit) for statement in p4.flatten(sequel.body)):
                 self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
