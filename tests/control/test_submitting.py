@@ -26,8 +26,9 @@ from tasuki.place import Network, first_limits
 from tasuki.rollout import CompileJob, State, intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
-from tasuki.writes import Write, compact
+from tasuki.writes import DeploymentWrites, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
+from tasuki.writes.log import Head, Stored
 from tests.control.test_leader import ASLEEP
 from tests.support import externs
 from tests.support.cluster import FABRIC
@@ -397,12 +398,26 @@ async def test_a_version_that_has_kept_settings_is_read_as_it_was_submitted(app)
     assert whole["entries"]["value_set_entries"]
 
 
-@pytest.mark.xfail(
-    reason="A delete drops the bits that the mask hides, and the stored key has them.", strict=True
-)
 async def test_a_row_that_an_earlier_release_stored_with_hidden_bits_can_be_deleted(app):
     await app.put(Shape(route_mask=0x0F).keys())
     stored = TableEntry("routes", (p4.Masked(0x34, 0xFF),), calls=(p4.Call("route", (7,)),))
     await app.leader.entries.write("app", [Update(Verb.INSERT, stored)], Write(()))
+    await mend_as_after_an_upgrade(app)
     (row,) = await app.rows()
     assert (await app.write(delete=[row])).status_code == 200
+
+
+async def test_such_rows_come_to_match_and_displace_no_sound_one(app):
+    await app.put(Shape(route_mask=0x0F).keys())
+    for key, port in ((0x34, 1), (0x44, 2), (0x35, 3), (0x05, 4)):
+        stored = TableEntry("routes", (p4.Masked(key, 0xFF),), calls=(p4.Call("route", (port,)),))
+        await app.leader.entries.write("app", [Update(Verb.INSERT, stored)], Write(()))
+    await mend_as_after_an_upgrade(app)
+    assert sorted(await app.rows(), key=str) == [route(4, 1), route(5, 4)]
+
+
+async def mend_as_after_an_upgrade(app):
+    writes = app.leader.entries._writer.deployment(app.leader.state.named("app").id)
+    writes.has_mended_keys = DeploymentWrites("old", Stored(Head(revision=1))).has_mended_keys
+    await app.leader.entries.mend_old_rows()
+    assert writes.has_mended_keys

@@ -133,9 +133,6 @@ def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_
     assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]
 
 
-@pytest.mark.xfail(
-    reason="The version that names the meter is made before the batch's rows are written.", strict=False
-)
 def test_an_atomic_batch_that_another_write_makes_fail_makes_no_version(new_switch):
     switch = new_switch(**externs.KEYS)
     controller, row = switch.primary(), test_externs.row(1)

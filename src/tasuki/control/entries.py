@@ -18,9 +18,20 @@ from tasuki.control.callers import commit_guard, require_token
 from tasuki.control.pacing import Pace
 from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
-from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
+from tasuki.entries import (
+    MOST_UPDATES,
+    Catalog,
+    CheckedUpdate,
+    Rejection,
+    Schema,
+    Update,
+    Verb,
+    View,
+    read_write,
+)
 from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import encode
+from tasuki.entries.masks import mend_keys
 from tasuki.errors import (
     ConflictError,
     DeposedError,
@@ -43,6 +54,8 @@ LARGEST_INLINE_BYTES = 16 << 10
 _POLL_S = 0.005
 _OWED_IN_PASSING_S = 1.0
 """A write that finds more owed for those just before it waits again."""
+_LONGEST_CLAIM_S = writer.LONGEST_WAIT_S / 2
+_MEND_AGAIN_AFTER_S = 1.0
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
 """The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
@@ -90,6 +103,8 @@ class Entries:
         self._byte_rates = ByteRates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._holds: set[str] = set()
+        self._claims: dict[str, tuple[str, float]] = {}
+        """By deployment, the claim of the write that others wait for, and until when."""
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._tickets = itertools.count()
         self._woken = asyncio.Event()
@@ -318,6 +333,14 @@ class Entries:
     def release_writes(self, deployment: Deployment) -> None:
         self._holds.discard(deployment.id)
 
+    def give_up_claim(self, deployment: str, claim: str) -> None:
+        if deployment in self._claims and self._claims[deployment][0] == claim:
+            del self._claims[deployment]
+
+    def _is_held(self, deployment: Deployment, how: Write) -> bool:
+        claim, until_s = self._claims.get(deployment.id, (how.claim, 0.0))
+        return deployment.id in self._holds or (claim != how.claim and time.monotonic() < until_s)
+
     def oldest_version(self, deployment: str) -> int:
         """Return the oldest version that a write would have to fit."""
         return min((release.version for release in self._writer.deployment(deployment).releases), default=0)
@@ -362,10 +385,10 @@ class Entries:
                     await asyncio.sleep(wait_s)
             if owed_s := self._byte_rates.owed_s(payer, time.monotonic()):
                 await asyncio.sleep(owed_s)
-            await self._until_writable(deployment)
+            await self._until_writable(deployment, how)
             async with self._opened(deployment) as writes:
                 await _in_steps(writes.count_banks())
-                is_overtaken = not writes.is_ready_to_decide or deployment.id in self._holds  # by an edit
+                is_overtaken = not writes.is_ready_to_decide or self._is_held(deployment, how)
                 is_overtaken |= self._byte_rates.owed_s(payer, time.monotonic()) > _OWED_IN_PASSING_S
                 if not is_overtaken and writes.schema is schema:
                     bytes_before = writes.written_bytes
@@ -373,16 +396,21 @@ class Entries:
                         writes.decide(replace(how, updates=updates)), lambda: guard(self._state)
                     )
                     self._byte_rates.charge(payer, writes.written_bytes - bytes_before, time.monotonic())
+                    self.give_up_claim(deployment.id, how.claim)
+                    if how.claim and how.is_a_trial and not written.rejections:
+                        self._claims[deployment.id] = how.claim, time.monotonic() + _LONGEST_CLAIM_S
                     break
         is_all_rejected = written.rejections and (how.atomic or len(written.rejections) == len(updates))
         has_changed_nothing = how.is_a_trial or is_all_rejected
         await self._wait(writes, live=0 if has_changed_nothing else written.revision)
         return written
 
-    async def _until_writable(self, deployment: Deployment) -> None:
-        """Wait for an undo that holds writes back, and for the hosts to show that the store is not behind."""
+    async def _until_writable(self, deployment: Deployment, how: Write) -> None:
+        """Wait for an undo or a claim, and for the hosts to show that the store is not behind."""
         deadline_s = time.monotonic() + writer.LONGEST_WAIT_S
-        while not self.frozen and (deployment.id in self._holds or self._writer.awaits_a_host(deployment.id)):
+        while not self.frozen and (
+            self._is_held(deployment, how) or self._writer.awaits_a_host(deployment.id)
+        ):
             if self._has_ended:
                 raise DeposedError("This orchestrator no longer leads.")
             if time.monotonic() > deadline_s:
@@ -466,6 +494,31 @@ class Entries:
             self._has_ended = True
             for ticket in list(self._answers):
                 self._settle(ticket, DeposedError("This orchestrator no longer leads."))
+
+    async def mend_old_rows(self) -> None:
+        """Rewrite, once, the rows that an earlier Tasuki stored with keys that can never match."""
+        waiting = list(self._state.deployments)
+        while waiting:
+            waiting = [each for each in waiting if not await self._mend_rows_of(each)]
+            await asyncio.sleep(_MEND_AGAIN_AFTER_S if waiting else 0)
+
+    async def _mend_rows_of(self, deployment_id: str) -> bool:
+        """Say whether that is done. A write fails whole if it meets others that came since the read."""
+        try:
+            writes = self._writer.deployment(deployment_id)
+            if writes.has_mended_keys:
+                return True
+            name = self._state.deployments[deployment_id].name
+            if updates := (await self.read(name, mend_keys, is_charged=False)).found:
+                ends_with_a_delete = len(updates) > MOST_UPDATES and updates[MOST_UPDATES].verb is Verb.INSERT
+                await self.write(name, updates[: MOST_UPDATES - ends_with_a_delete], Write(()))
+                return False
+            writes.note_mended_keys()
+        except NotFoundError:
+            pass
+        except TasukiError:
+            return False
+        return True
 
     def _carry_out(
         self, output: writer.Output, tasks: asyncio.TaskGroup, on_caught_up: Callable[[], None]

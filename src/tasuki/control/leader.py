@@ -256,6 +256,7 @@ class Leader:
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
                 self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
+                self._tasks.create_task(self.entries.mend_old_rows())
                 while True:
                     await self._turn()
         finally:

@@ -10,6 +10,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.entries import DefaultAction, TableEntry, Verb
 from tasuki.entries.groups import MOST_CALLS
+from tasuki.entries.masks import visible_part
 from tasuki.p4 import Call, Masked, Match, Range
 from tasuki.p4runtime import meters
 from tasuki.p4runtime.pipeline import MatchField, Pipeline, Profile, Table
@@ -61,17 +62,10 @@ def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
     match = []
     for field, key in zip(table.fields, table.signature.keys, strict=True):
         part = _read_field(field, given.pop(field.id, None))
-        match.append(part if key.mask is None else _visible_part(part, key.visible_bits))
+        match.append(part if key.mask is None else visible_part(part, key.visible_bits))
     if given:
         raise invalid(f"Table {table.name!r} has no match field with id {min(given)}.")
     return tuple(match)
-
-
-def _visible_part(match: Match, visible_bits: int) -> Match:
-    """Like simple_switch, ignore the bits of a value that the key's own mask hides."""
-    if isinstance(match, Range):
-        return Range(match.low & visible_bits, match.high)
-    return Masked(match.value & visible_bits, match.mask)
 
 
 def require_priority(table: Table, priority: int) -> None:

@@ -77,6 +77,8 @@ class Write:
     leaves_cells: bool = False
     """Its request goes on to set counters or registers."""
     is_a_trial: bool = False
+    claim: str = ""
+    """A trial that passes has other writes wait a while, for the one with the same claim."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,6 +140,7 @@ class DeploymentWrites:
         self.forgotten_s = stored.head.forgotten_s
         """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
         self.election_ids = stored.head.election_ids
+        self.has_mended_keys = stored.head.has_mended_keys or not stored.head.revision
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
         """Those of `releases`, the latest first, once they are open."""
@@ -528,6 +531,10 @@ class DeploymentWrites:
         self.election_ids = highest
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
 
+    def note_mended_keys(self) -> None:
+        self.has_mended_keys = True
+        self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
+
     def _keep_receipt(self, key: str, receipt: Receipt) -> None:
         self._receipts[key] = receipt
         self.cut_short.discard(key)
@@ -578,7 +585,15 @@ class DeploymentWrites:
         if changes or self.revision > self.feeding.revision:
             floors = {lineage: each.floor for lineage, each in self.logs.items() if each.floor}
             counts = dict(self.writes)
-            head = Head(self.revision, floors, counts, self._branches, self.election_ids, self.forgotten_s)
+            head = Head(
+                self.revision,
+                floors,
+                counts,
+                self._branches,
+                self.election_ids,
+                self.forgotten_s,
+                self.has_mended_keys,
+            )
             changes[log.head_key(self.id)] = encode(head)
             self._is_head_stored = True
         return changes

@@ -155,7 +155,7 @@ class Head(msgspec.Struct, frozen=True):
 
     `writes` counts those made to the latest version, by the origin of its lineage. `election_ids` has the
     highest of each role, in decimal, for as long as controllers are connected. `forgotten_s` is when a
-    receipt was last forgotten.
+    receipt was last forgotten. Without `has_mended_keys`, its rows may have bits that their keys' masks hide.
     """
 
     revision: int = 0
@@ -164,6 +164,7 @@ class Head(msgspec.Struct, frozen=True):
     branches: int = 0
     election_ids: Mapping[str, str] = {}
     forgotten_s: float = 0.0
+    has_mended_keys: bool = False
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -10,6 +10,7 @@ before them, and one that goes on to set counters or registers stores its whole 
 """
 
 import contextlib
+import secrets
 from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import replace
@@ -33,7 +34,7 @@ from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
-from tasuki.writes import Repeatable, Write, Written
+from tasuki.writes import Write, Written
 from tasuki.writes.log import pack_codes, unpack_codes
 
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
@@ -124,7 +125,13 @@ async def write(switch: Switch, call: Call) -> None:
         await switch.require_primary(request)
         with switch.controllers.changing():
             async with switch.controllers.turn_of(repeatable):
-                batch = await _write_once(switch, request, updates, repeatable)
+                claim = secrets.token_hex(8)
+                try:
+                    batch = await _write_once(
+                        switch, request, updates, Write((), repeatable=repeatable, claim=claim)
+                    )
+                finally:
+                    switch.leader.entries.give_up_claim(switch.found.id, claim)
     batch.report()
     await calls.send(call, p4r.WriteResponse())
 
@@ -133,9 +140,10 @@ async def _write_once(
     switch: Switch,
     request: p4r.WriteRequest,
     updates: framing.Parts[p4r.Update],
-    repeatable: Repeatable | None,
+    how: Write,
 ) -> _Batch:
     """Do what is left of a batch, which is all of it unless it is a repeat."""
+    repeatable = how.repeatable
     entries, batch = switch.leader.entries, _Batch(len(updates), is_atomic=False)
     earlier = await entries.earlier_answer(switch.deployment.name, repeatable)
     if earlier and batch.follow(earlier):
@@ -147,7 +155,7 @@ async def _write_once(
     needs_an_edit = any(plan.settings for plan in batch.plans.values())
     if earlier is None:
         if needs_an_edit:
-            batch = await _edit_program(switch, request, updates, batch, repeatable)
+            batch = await _edit_program(switch, request, updates, batch, how)
         await _check_before(switch, batch)
         batch.stop_if_atomic()
         if batch.gives_cells_values:
@@ -158,19 +166,20 @@ async def _write_once(
             await turns.enter_async_context(switch.controllers.cells_turn)
         if any(plan.counter for plan in batch.plans.values()):
             await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
-        await _carry_out(switch, batch, repeatable, earlier, needs_an_edit=needs_an_edit)
+        await _carry_out(switch, batch, how, earlier, needs_an_edit=needs_an_edit)
     return batch
 
 
 async def _carry_out(
     switch: Switch,
     batch: _Batch,
-    repeatable: Repeatable | None,
+    how: Write,
     earlier: Written | None,
     *,
     needs_an_edit: bool,
 ) -> None:
     """Write a batch's entries, unless an `earlier` try has, and then its counters and registers."""
+    repeatable = how.repeatable
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
     if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
@@ -186,9 +195,7 @@ async def _carry_out(
     else:
         progress = batch.progress(is_done=is_only_entries)
         leaves_cells = batch.gives_cells_values and not is_only_entries
-        await _write_entries(
-            switch, batch, Write((), repeatable=repeatable, progress=progress, leaves_cells=leaves_cells)
-        )
+        await _write_entries(switch, batch, replace(how, progress=progress, leaves_cells=leaves_cells))
     batch.stop_if_atomic()
 
     await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
@@ -294,18 +301,18 @@ async def _edit_program(
     request: p4r.WriteRequest,
     updates: framing.Parts[p4r.Update],
     batch: _Batch,
-    repeatable: Repeatable | None,
+    how: Write,
 ) -> _Batch:
     """Give the program all the settings that a batch needs, in one edit. Return the batch planned again."""
     if batch.is_atomic:
-        await _try_out(switch, batch)
+        await _try_out(switch, batch, how.claim)
     needed, pace = p4.Settings(), Pace()
     for settings in [plan.settings for plan in batch.plans.values() if plan.settings]:
         needed = needed.overridden_by(settings)
         await pace.step()
     failure = None
     try:
-        await configs.add_settings(switch, needed, repeatable)
+        await configs.add_settings(switch, needed, how.repeatable)
     except api.RefusedError as error:
         failure = GRPCError(Status.RESOURCE_EXHAUSTED, f"This needs an edit of the program. {error}")
     except (ConflictError, InputError) as error:
@@ -318,8 +325,8 @@ async def _edit_program(
     return batch
 
 
-async def _try_out(switch: Switch, batch: _Batch) -> None:
-    """End an atomic batch that is bound to fail, before it has edited the program."""
+async def _try_out(switch: Switch, batch: _Batch, claim: str) -> None:
+    """End an atomic batch that is bound to fail before it edits the program. Else other writes wait."""
     turned_on: set[str] = set()
     for position, plan in list(batch.plans.items()):
         digests = plan.settings.digests if plan.settings else frozenset()
@@ -328,7 +335,7 @@ async def _try_out(switch: Switch, batch: _Batch) -> None:
         turned_on |= digests
     await _check_before(switch, batch)
     batch.stop_if_atomic()
-    await _write_entries(switch, batch, Write((), is_a_trial=True))
+    await _write_entries(switch, batch, Write((), is_a_trial=True, claim=claim))
     batch.stop_if_atomic()
 
 
