@@ -1,6 +1,8 @@
 """Packet-in and packet-out, and what a tenant can and cannot do to others."""
 
+import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -17,7 +19,7 @@ from tasuki.forwarding.cpu_port import (
 )
 from tasuki.forwarding.packets import record
 from tasuki.wire.p4runtime.calls import LARGEST_MESSAGE_BYTES
-from tests.support.p4runtime import CPU_PORT, INSERT, action, exact, frame
+from tests.support.p4runtime import CPU_PORT, INSERT, P4INFO_TEXT, PROGRAM, action, exact, frame
 from tests.support.waiting import eventually
 
 TO_CONTROLLER = exact("hosts", 9, action("forward", CPU_PORT))
@@ -143,3 +145,22 @@ def test_a_message_that_is_too_long_is_refused_before_it_is_read(switch):
         controller.stub.Write(request, **controller.options)
     assert raised.value.code() is grpc.StatusCode.RESOURCE_EXHAUSTED
     assert controller.write((INSERT, TO_CONTROLLER)) == ["OK"]
+
+
+def with_wider_headers() -> dict:
+    program = json.loads(PROGRAM)
+    for each in program["header_types"]:
+        if each["name"] in ("packet_in_t", "packet_out_t"):
+            each["fields"][1][1] = 23
+    return {"program": program, "p4info": P4INFO_TEXT.replace("bitwidth: 7\n", "bitwidth: 23\n")}
+
+
+def test_an_edit_of_the_controllers_headers_mangles_no_packet(switch):
+    controller, sent = switch.primary(), frame(1 << 40, mark=7)
+    with ThreadPoolExecutor() as pool:
+        for keys in (with_wider_headers(), {}) * 2:
+            editing = pool.submit(switch.deploy, **keys)
+            while not editing.done():
+                controller.send(packet=packet_out(CPU_PORT, sent))
+                assert controller.receive().packet.payload == sent
+            editing.result()

@@ -6,7 +6,8 @@ plane. All that is dropped on the way to a controller is counted here.
 
 import itertools
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tasuki.forwarding.packets import split_records
 
@@ -21,6 +22,13 @@ OVER_RATE = "cpu_over_rate"
 UNREAD = "cpu_unread"
 
 
+class Origin(NamedTuple):
+    """The routes that a packet leaves or enters by. Their version decides its controller's header."""
+
+    generation: int = 0
+    version: int = 0
+
+
 @dataclass(frozen=True, slots=True)
 class PacketsIn:
     """So many frames, as records, have left a deployment by its CPU port."""
@@ -28,13 +36,14 @@ class PacketsIn:
     deployment: str
     records: bytes
     count: int
+    origin: Origin = field(default_factory=Origin)
 
 
 class ControllerQueue:
     """Its token bucket holds as many packets as may wait."""
 
     def __init__(self, now_s: float) -> None:
-        self._waiting: deque[tuple[float, bytes]] = deque()
+        self._waiting: deque[tuple[float, tuple[Origin, bytes]]] = deque()
         self._tokens, self._filled_s = float(MOST_WAITING), now_s
 
     def __len__(self) -> int:
@@ -52,10 +61,10 @@ class ControllerQueue:
         self._tokens -= within_rate
         queued = min(within_rate, MOST_WAITING - len(self._waiting))
         for _, frame in itertools.islice(split_records(packets.records), queued):
-            self._waiting.append((now_s, frame))
+            self._waiting.append((now_s, (packets.origin, frame)))
         return {OVER_RATE: packets.count - within_rate, UNREAD: within_rate - queued}
 
-    def take(self, most: int) -> list[bytes]:
+    def take(self, most: int) -> list[tuple[Origin, bytes]]:
         return [self._waiting.popleft()[1] for _ in range(min(most, len(self._waiting)))]
 
     def expire(self, now_s: float) -> int:

@@ -96,6 +96,8 @@ class NodeRoutes:
     """In such a share, the rules for senders, since the endpoint may have missed those too."""
     reserved_mbps: Mapping[str, tuple[float, float]] = field(default_factory=dict)
     """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
+    version: int = 0
+    """The deployment's, when these were sent. A later one with the same build may take them over."""
     growth_bytes: int = 0
     """The most that the program can add to a packet."""
     segment_hosts: tuple[tuple[str, ...], ...] = ()

@@ -183,6 +183,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
     return NodeRoutes(
         deployment=generation.deployment,
         generation=generation.number,
+        version=release.version,
         entries=entries,
         first_tags={peer: generation.first_tags[peer] for peer in (node, *sorted(peers))},
         bindings=bindings,

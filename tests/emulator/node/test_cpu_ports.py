@@ -4,7 +4,7 @@ import asyncio
 from contextlib import closing
 
 from tasuki.emulator.node.cpu_ports import CpuPorts
-from tasuki.forwarding.cpu_port import LONGEST_LOAN_S, UNREAD, PacketsIn
+from tasuki.forwarding.cpu_port import LONGEST_LOAN_S, UNREAD, Origin, PacketsIn
 from tasuki.forwarding.packets import record
 
 
@@ -14,7 +14,7 @@ async def test_a_fetch_that_was_waiting_leaves_a_packet_for_the_next():
         await asyncio.sleep(0)
         ports.put(PacketsIn("app", record(0, b"frame"), 1))
         assert await abandoned == []
-        assert await ports.fetch("app", 0, "two") == [b"frame"]
+        assert await ports.fetch("app", 0, "two") == [(Origin(), b"frame")]
 
 
 async def lent(ports: CpuPorts, loan: str, packets: int) -> None:

@@ -22,6 +22,7 @@ from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
@@ -184,21 +185,27 @@ class Fleet:
         await self._ask(endpoint, externs.PacketOutOrder(deployment, frames, vni))
 
     async def send_numbered_packets(
-        self, endpoint: str, deployment: str, sender: str, frames: Mapping[int, bytes]
-    ) -> None:
-        """Send frames in by a CPU port. It is safe to repeat, as long as one sender's numbers only rise."""
-        await self._ask(
-            endpoint, externs.PacketOutOrder(deployment, list(frames.values()), None, sender, list(frames))
+        self, endpoint: str, deployment: str, sender: str, frames: Mapping[int, bytes], made_for: Origin
+    ) -> Origin | None:
+        """Send frames in by a CPU port. It is safe to repeat, as long as one sender's numbers only rise.
+
+        If the port has other routes than they were made for, those are returned, and none has entered.
+        """
+        order = externs.PacketOutOrder(
+            deployment, list(frames.values()), None, sender, list(frames), made_for
         )
+        return msgspec.json.decode(await self._ask(endpoint, order), type=Origin | None)
 
     async def sample(self, switch: str, deployment: str, *, goes_on: bool) -> bytes:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
         return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
 
-    async def fetch_packets_in(self, endpoint: str, deployment: str, loan: str) -> list[bytes]:
+    async def fetch_packets_in(self, endpoint: str, deployment: str, loan: str) -> list[tuple[Origin, bytes]]:
         """Borrows those that are there. With none, it waits a while for one to come, and gives none."""
         order = externs.PacketInOrder(deployment, _FETCH_WAIT_S, loan)
-        return msgspec.json.decode(await self._ask(endpoint, order, _FETCH_WAIT_S), type=list[bytes])
+        return msgspec.json.decode(
+            await self._ask(endpoint, order, _FETCH_WAIT_S), type=list[tuple[Origin, bytes]]
+        )
 
     async def settle_packets_in(self, endpoint: str, missed: Mapping[str, int | None]) -> None:
         await self._ask(endpoint, externs.SettleOrder(missed))

@@ -28,10 +28,11 @@ from tasuki.control.p4runtime.loans import Loan, Loans
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
-from tasuki.forwarding.cpu_port import MOST_PPS
+from tasuki.forwarding.cpu_port import MOST_PPS, Origin
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
+from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import Release
+from tasuki.rollout import Release, version_key
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 
@@ -55,8 +56,10 @@ class Controller:
         self.has_left = asyncio.Event()
         self.sender, self.next_packet, self.wants_confirmations = secrets.token_hex(16), 0, False
         """The name under which its packet-outs are numbered, the next number, and whether it is a relay."""
-        self.packets_out: asyncio.Queue[tuple[int, bytes | None]] = asyncio.Queue(MOST_QUEUED)
-        """Each with its number. One that was rejected has no frame."""
+        self.packets_out: asyncio.Queue[tuple[int, p4r.PacketOut | None]] = asyncio.Queue(MOST_QUEUED)
+        """Each with its number. One that was rejected is None."""
+        self.entrance = Origin()
+        """The routes that its packet-outs last entered."""
         self._confirmation: p4r.StreamMessageResponse | None = None
         self._behind_since_s = 0.0
         self._is_owed_standing = False
@@ -253,25 +256,37 @@ async def _take_packet_out(controller: Controller, request: p4r.StreamMessageReq
     """It waits while the queue is full, and so HTTP/2 slows the controller down."""
     number, controller.next_packet = controller.next_packet, controller.next_packet + 1
     try:
-        frame = await _frame_of(controller, request)
+        await _check_packet_out(controller, request.packet)
     except GRPCError:
         await controller.packets_out.put((number, None))
         raise
-    await controller.packets_out.put((number, frame))
+    await controller.packets_out.put((number, request.packet))
 
 
-async def _frame_of(controller: Controller, request: p4r.StreamMessageRequest) -> bytes:
+async def _check_packet_out(controller: Controller, packet: p4r.PacketOut) -> None:
     switch = controller.switch
     if not switch.controllers.arbiter.is_primary(controller):
         raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
     if (cpu_port := _cpu_port_of(switch)) is None:
         raise GRPCError(Status.FAILED_PRECONDITION, "No version with a `cpu_port` serves.")
     release = cpu_port[0]
-    frame = (await switch.config(release.version)).pipeline.packet_out.to_frame(request.packet)
+    frame = (await switch.config(release.version)).pipeline.packet_out.to_frame(packet)
     most_bytes = release.chain.tenant_mtu_bytes(switch.leader.network.fabric.mtu_bytes)
     if not ETHERNET_HEADER_BYTES <= len(frame) <= most_bytes:
         raise invalid(f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes.")
-    return frame
+
+
+async def _pipeline_of(switch: Switch, origin: Origin) -> Pipeline:
+    """Return that of some routes, which an edit may have made newer or older than the one that serves."""
+    state = switch.leader.state
+    generations = state.generations.by_deployment.get(switch.found.id, ())
+    release = next(
+        (state.release(each.release) for each in generations if each.number == origin.generation), None
+    )
+    version = release.version if release else origin.version
+    if version_key(switch.found.id, version) not in state.versions:
+        version = (switch.serving or state.target(switch.deployment)).version
+    return (await switch.config(version)).pipeline
 
 
 async def _send_packets_out(controller: Controller) -> None:
@@ -279,13 +294,12 @@ async def _send_packets_out(controller: Controller) -> None:
     while True:
         taken = [await queue.get()]
         taken += [queue.get_nowait() for _ in range(queue.qsize())]
-        frames = {number: frame for number, frame in taken if frame is not None}
-        next_turn_s = time.monotonic() + len(frames) / MOST_PPS
+        packets = {number: packet for number, packet in taken if packet is not None}
+        next_turn_s = time.monotonic() + len(packets) / MOST_PPS
         try:
-            if frames:
-                await _send_patiently(controller, frames)
+            await _send_patiently(controller, packets)
         except (ConflictError, NotFoundError, UnavailableError) as error:
-            lost = GRPCError(Status.UNAVAILABLE, f"{len(frames)} packets may not have been sent. {error}")
+            lost = GRPCError(Status.UNAVAILABLE, f"{len(packets)} packets may not have been sent. {error}")
             controller.offer([_stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
         controller.confirm(taken[-1][0] + 1)
         for _ in taken:
@@ -293,21 +307,31 @@ async def _send_packets_out(controller: Controller) -> None:
         await asyncio.sleep(next_turn_s - time.monotonic())
 
 
-async def _send_patiently(controller: Controller, frames: Mapping[int, bytes]) -> None:
+async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketOut]) -> None:
     """Try for a while, since a new leader may not reach the endpoint yet, and an old one no longer does."""
     switch, deadline_s = controller.switch, time.monotonic() + _SEND_WITHIN_S
-    while True:
+    while packets:
         if (cpu_port := _cpu_port_of(switch)) is None:
             raise NotFoundError("No version with a `cpu_port` serves.")
+        header, frames, misfits = (await _pipeline_of(switch, controller.entrance)).packet_out, {}, []
+        for number, packet in packets.items():
+            try:
+                frames[number] = header.to_frame(packet)
+            except GRPCError as error:  # It was made for another version.
+                misfits.append(_stream_error(p4r.StreamMessageRequest(packet=packet), error))
         try:
-            await switch.leader.fleet.send_numbered_packets(
-                cpu_port[1], switch.found.id, controller.sender, frames
+            present = await switch.leader.fleet.send_numbered_packets(
+                cpu_port[1], switch.found.id, controller.sender, frames, controller.entrance
             )
-            return
         except (ConflictError, UnavailableError):
             if time.monotonic() > deadline_s:
                 raise
-        await asyncio.sleep(_RETRY_AFTER_S)
+            await asyncio.sleep(_RETRY_AFTER_S)
+            continue
+        if present is None:
+            controller.offer(misfits)
+            return
+        controller.entrance = present
 
 
 async def _fetch_packets_in(switch: Switch) -> None:
@@ -318,10 +342,10 @@ async def _fetch_packets_in(switch: Switch) -> None:
         if cpu_port is None or is_any_busy or not any(each.has_room for each in receivers):
             await asyncio.sleep(_RETRY_AFTER_S)
         else:
-            await _fetch_once(switch, *cpu_port)
+            await _fetch_once(switch, cpu_port[1])
 
 
-async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
+async def _fetch_once(switch: Switch, endpoint: str) -> None:
     fleet, name = switch.leader.fleet, secrets.token_hex(8)
     try:
         frames = await fleet.fetch_packets_in(endpoint, switch.found.id, name)
@@ -330,10 +354,10 @@ async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
         return
     if not frames:
         return
-    # An edit may have gone live while this waited.
-    serving = _cpu_port_of(switch)
-    header = (await switch.config((serving[0] if serving else release).version)).pipeline.packet_in
-    responses = [p4r.StreamMessageResponse(packet=header.to_packet_in(frame)) for frame in frames]
+    headers = {origin: (await _pipeline_of(switch, origin)).packet_in for origin in dict(frames)}
+    responses = [
+        p4r.StreamMessageResponse(packet=headers[origin].to_packet_in(frame)) for origin, frame in frames
+    ]
     loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
     receivers = _receivers(switch)
     loan = loans.add(name, len(frames), list(receivers))

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Iterator, Mapping
-from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -68,14 +67,11 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.FillOrder():
             _fill(device, query)
             return b""
-        case externs.PacketOutOrder(deployment, frames, vni, sender, numbers):
-            enter = partial(device.node.enter, deployment, vni=vni)
+        case externs.PacketOutOrder(deployment, frames, vni, sender, numbers, made_for):
             if sender:
-                device.node.cpu_ports.enter_once(
-                    deployment, sender, dict(zip(numbers, frames, strict=True)), enter
-                )
-            else:
-                enter(frames)
+                numbered = dict(zip(numbers, frames, strict=True))
+                return msgspec.json.encode(device.node.enter_numbered(deployment, sender, numbered, made_for))
+            device.node.enter(deployment, frames, vni)
             return b""
         case externs.RecableOrder(cabling, added):
             device.recable(cabling, added)

@@ -43,7 +43,7 @@ from tasuki.forwarding import (
     Rewritten,
     SenderRule,
 )
-from tasuki.forwarding.cpu_port import PacketsIn
+from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
@@ -256,6 +256,18 @@ class Node:
                     self._machine.enter(b"".join(record(EXCESS, vxlan_header(vni) + each) for each in frames))
             if not has_entered:
                 raise ConflictError(f"That port is not at {self.name} at present.")
+
+    def enter_numbered(
+        self, deployment: str, sender: str, frames: Mapping[int, bytes], made_for: Origin | None
+    ) -> Origin | None:
+        """Takes a controller's packets once. If they were made for other routes, it names the present."""
+        with self.exclusive():
+            if (origin := self._machine.origin_of_cpu_port(deployment)) not in (None, made_for):
+                return origin
+            self.cpu_ports.enter_once(
+                deployment, sender, frames, functools.partial(self.enter, deployment, vni=None)
+            )
+            return None
 
     def sample(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
         """Returns the samples so far. Unless it is told again, sampling that goes on ends by itself."""

@@ -12,7 +12,14 @@ from dataclasses import dataclass
 
 from cachetools import LRUCache
 
-from tasuki.forwarding.cpu_port import LONGEST_LOAN_S, LONGEST_WAIT_S, UNREAD, ControllerQueue, PacketsIn
+from tasuki.forwarding.cpu_port import (
+    LONGEST_LOAN_S,
+    LONGEST_WAIT_S,
+    UNREAD,
+    ControllerQueue,
+    Origin,
+    PacketsIn,
+)
 
 _MOST_IN_A_FETCH = 256
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
@@ -63,7 +70,7 @@ class CpuPorts:
             enter(fresh)
             next_numbers[sender] = max(frames) + 1
 
-    async def fetch(self, deployment: str, wait_s: float, loan: str) -> list[bytes]:
+    async def fetch(self, deployment: str, wait_s: float, loan: str) -> list[tuple[Origin, bytes]]:
         """Lend the oldest frames. If none is there, return none as soon as one comes, or after `wait_s`.
 
         A fetch that has waited takes nothing, since the stream that it was for may have ended meanwhile.

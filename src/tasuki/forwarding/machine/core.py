@@ -13,7 +13,7 @@ from typing import Any
 
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
-from tasuki.forwarding.cpu_port import PacketsIn
+from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Register, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
@@ -246,6 +246,10 @@ class NodeMachine:
     def enter(self, datagrams: Records) -> None:
         self._traffic.loop.enter(datagrams)
         self.note_traffic(ran=False)
+
+    def origin_of_cpu_port(self, deployment: str) -> Origin | None:
+        """Says which routes a controller's packets would enter."""
+        return self._traffic.origin_of_cpu_port(deployment)
 
     def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
         """Takes packets from a tenant's controller. Returns False if its CPU port is not here at present."""

@@ -7,7 +7,7 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
-from tasuki.forwarding.cpu_port import PacketsIn
+from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, has_room
@@ -403,6 +403,10 @@ class Traffic:
         else:
             self.counts[deployment].update(entered=packets, no_path=packets)
 
+    def origin_of_cpu_port(self, deployment: str) -> Origin | None:
+        vertex = self._entrances.get(deployment)
+        return Origin(vertex.generation.number, vertex.generation.routes.version) if vertex else None
+
     def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
         """Takes a controller's packets, as excess, since no demand covers them. False if nothing here can."""
         vertex = self._entrances.get(deployment)
@@ -598,7 +602,8 @@ class Traffic:
 
     def _delivery(self, outlet: int, records: bytes, packets: int) -> Delivery | PacketsIn:
         if (port := self.deliveries[outlet]).is_cpu:
-            return PacketsIn(self.vertices[outlet - _HOSTS].generation.routes.deployment, records, packets)
+            routes = self.vertices[outlet - _HOSTS].generation.routes
+            return PacketsIn(routes.deployment, records, packets, Origin(routes.generation, routes.version))
         return Delivery(port, records)
 
     def _note_large_frames(self, outlet: int, batch: Batch) -> None:

@@ -12,6 +12,7 @@ from google.protobuf import any_pb2
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule
+from tasuki.forwarding.cpu_port import Origin
 from tasuki.wire.directory import NodeAddresses
 
 T = TypeVar("T")
@@ -213,7 +214,8 @@ class RestoreOrder(_Query, frozen=True):
 class PacketOutOrder(_Query, frozen=True):
     """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`.
 
-    With a `sender`, the frames have `numbers`, and those that have entered before are passed over.
+    With a `sender`, the frames have `numbers`, and those that have entered before are passed over. None
+    enters unless it was `made_for` the present routes, which the answer then names.
     """
 
     deployment: str
@@ -221,6 +223,7 @@ class PacketOutOrder(_Query, frozen=True):
     vni: int | None = None
     sender: str = ""
     numbers: list[int] = []
+    made_for: Origin | None = None
 
 
 class SampleOrder(_Query, frozen=True):
