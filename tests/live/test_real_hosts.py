@@ -29,12 +29,10 @@ def test_tcp_finds_the_path_mtu_and_loses_nothing_to_edits_and_a_drain():
     assert not set(balancer_edit["balancer"]) & set(drain["balancer"])
     for change in (firewall_edit, balancer_edit, drain):
         assert change["tcp"]["OutSegs"] > 0
-        assert not change["tcp"].keys() & {*RESETS}
+        assert not change["tcp"].keys() & {*RESETS, "TCPOFOQueue"}
     assert not seen["drops"]
     assert all(stream["intact"] for stream in seen["streams"])
     assert seen["heard_after_silence"] == "hello"
-    if any("TCPOFOQueue" in change["tcp"] for change in (firewall_edit, balancer_edit, drain)):
-        pytest.xfail("Now and then, on a busy machine, a segment arrives out of order during a change.")
 
 
 def test_the_guide_runs_as_written():

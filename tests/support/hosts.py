@@ -75,13 +75,15 @@ def linux_host(number, *, vni, vxlan, address):
     """A host at `deliver_to(number)`, whose device `tenant` has `address` and sends to the endpoint `vxlan`.
 
     A veth would leave checksums to a card that is not there, so the kernel is told to compute them.
+    It would also queue each packet on the processor that sent it, and so reorder a host's packets before they
+    reach the fabric. With `gro` it has one queue, as a cable does.
     """
     ip, (endpoint_ip, endpoint_port) = _underlay_ip(number), vxlan.split(":")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; cat"], **pipes) as holder:
         holder.stdout.readline()
         cable = f"""ip link add host{number} mtu 1600 up type veth peer name eth0 mtu 1600 netns {holder.pid}
-                    ip route add {ip} dev host{number}"""
+                    ip route add {ip} dev host{number}; ethtool -K host{number} gro on"""
         _output(["sh", "-ec", cable])
         host = Host(holder.pid)
         host.shell(f"""
