@@ -7,10 +7,10 @@ nothing lost 450,000 with the same shape once its machine code was held back for
 bytecode keep them from finishing.
 
 **Fix.** The routes of a new version with a demand of 10,000 packets a second or more say `awaits_machine_code`. A switch then reports
-them ready only once its compiler has finished their segments, has failed, or began 20 s ago. Repairs and drains never wait.
+them ready only once its compiler has finished their segments, has failed, or began 20 s ago. Repairs never wait.
 
 **Test.** `tests/control/domain/test_machine_code.py`.
 
-**Cost.** Such an edit flips later by whatever is left of its compiling. A copy that a drain has just loaded can still take traffic as bytecode.
+**Cost.** Such an edit flips later by whatever is left of its compiling.
 
 **Found by.** A developer, from the reviews' leads or while mending their finds.

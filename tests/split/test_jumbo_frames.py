@@ -74,11 +74,14 @@ def looping_over_varbits() -> p4.Program:
     return with_parser(before, state, headers=[header("option", kind=8, length=8)])
 
 
-at_the_edge = pytest.mark.xfail(reason="A segment's opening states count towards ParserTimeout.", strict=True)
-
-
-@pytest.mark.parametrize("rounds", [4400, 5450, pytest.param(5460, marks=at_the_edge)])
+@pytest.mark.parametrize("rounds", [4400, 5450, 5460])
 def test_the_plain_splits_notes_make_no_long_loop_time_out(rounds):
     whole, packet = looping_over_varbits(), frame(rest=bytes([1, 0]) * (rounds - 1) + bytes(9))
     chain = split_for(whole, mtu_bytes=16000)
     assert on_engines(whole, chain, packet) == interpret(whole, NO_ENTRIES, [(1, packet)]) != []
+
+
+def test_a_loop_that_just_times_out_does_so_split_as_well():
+    whole, packet = looping_over_varbits(), frame(rest=bytes([1, 0]) * 5460 + bytes(9))
+    chain = split_for(whole, mtu_bytes=16000)
+    assert on_engines(whole, chain, packet) == interpret(whole, NO_ENTRIES, [(1, packet)])

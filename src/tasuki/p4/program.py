@@ -30,6 +30,8 @@ PASS_PORT = DROP_PORT
 
 ADDED_PREFIX = "tasuki."
 """Begins the name of every header, state and node that the loader adds."""
+OPENING_STATE = "tasuki_start"
+"""The parser state that the plain split puts ahead of the source's."""
 NOTED_LENGTHS = "tasuki_lengths"
 """The metadata in which a segment's parser notes the lengths of varbits."""
 MULTICAST_GROUPS = f"{ADDED_PREFIX}multicast_groups"
@@ -204,6 +206,27 @@ class ParserState:
 class Parser:
     start: str
     states: Mapping[str, ParserState]
+
+    @property
+    def opening_states(self) -> list[ParserState]:
+        """Those that the splitter has put ahead of the source's. No state leads back to them."""
+        opening: list[ParserState] = []
+        name = self.start
+        for own in (OPENING_STATE, NOTED_LENGTHS):
+            if name == own:
+                opening.append(self.states[own])
+                name = opening[-1].default or ""
+        names = {state.name for state in opening}
+        for state in self.states.values() if opening else ():
+            targets = {state.default, *(case.next for case in state.cases)}
+            if targets & names - ({NOTED_LENGTHS} if state.name == OPENING_STATE else set()):
+                return []
+        return opening
+
+    @property
+    def free_steps(self) -> int:
+        """What does not count towards ParserTimeout, so that a split times out when its source does."""
+        return sum(state.counted_steps for state in self.opening_states)
 
 
 @dataclass(frozen=True, slots=True)

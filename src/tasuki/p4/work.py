@@ -140,6 +140,7 @@ def _parser_work(program: Program, costs: Mapping[str, int], frame_bytes: int) -
 
     # There is one timeout for all of a packet's loops.
     most = _until_timeout(states.values(), costs)
+    most += sum(costs[state.name] for state in program.parser.opening_states)
     if sum(place.operations for place in path) > most:
         return [replace(max(path, key=lambda place: place.operations), operations=most)]
     return path

@@ -12,8 +12,6 @@ from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.state import Generation, Release, Stage, State
 
-MOST_BYTECODE_PPS = 10_000
-
 
 def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
     """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
@@ -206,7 +204,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         senders=_sender_rules(state) if node in generation.invited else (),
         growth_bytes=chain.greatest_growth_bytes,
         segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
-        awaits_machine_code=bool(bindings) and _awaits_machine_code(state, release, generation),
+        awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
 
@@ -219,17 +217,6 @@ def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str,
             if isinstance(entry.action, Run):
                 hosts[entry.action.segment].add(node)
     return tuple(tuple(sorted(each)) for each in hosts)
-
-
-def _awaits_machine_code(state: State, release: Release, generation: Generation) -> bool:
-    """Say whether a generation starts a version with more demand than bytecode can be trusted to carry.
-
-    New routes for the version that serves never wait, since they may be a repair.
-    """
-    current = state.current(generation.deployment)
-    serving = state.release(current.release) if current else None
-    is_new = serving is None or serving.version != release.version
-    return is_new and sum(row.pps for row in release.chain.service.demand) >= MOST_BYTECODE_PPS
 
 
 def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[str, tuple[float, float]]:

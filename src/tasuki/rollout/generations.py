@@ -11,7 +11,7 @@ from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, custody, losses
 from tasuki.rollout.phases import note_moments
-from tasuki.rollout.routes import would_abandon_packets
+from tasuki.rollout.routes import is_a_repair, would_abandon_packets
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
 from tasuki.rollout.totals import owner_of
@@ -52,6 +52,9 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     if would_abandon_packets(situation, deployment, release):
         return True
     if custody.left_behind(situation, state.current(deployment.id), pending.routing):
+        return True
+    is_awaiting_code = pending.awaits_machine_code and not _is_ready(situation, pending)
+    if is_awaiting_code and is_a_repair(situation, deployment, release):  # A failure has come meanwhile.
         return True
     is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
     if is_overdue and not _is_ready(situation, pending):

@@ -31,6 +31,7 @@ from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
 
 BANKS = 2
+MOST_BYTECODE_PPS = 10_000
 
 NO_ROUTES = Routing(
     entries={}, lasting=frozenset(), carrying=frozenset(), holders={}, routes=(), load={}, spare_load={}
@@ -621,6 +622,7 @@ class Router:
             invited=invited,
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
+            awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
         )
 
     def _scheduled(self, situation: Situation, release: Release, job: RouteJob) -> RouteJob | None:
@@ -667,6 +669,21 @@ class Router:
                 return ahead
         answers: Mapping[str, Routing] = yield ForJob(RouteBatch(charges, (job,)))
         return answers.get(job.deployment) or job.run(situation.network, charges)
+
+
+def is_a_repair(situation: Situation, deployment: Deployment, release: Release | None) -> bool:
+    """Say whether a release is of the version that serves, whose packets may be waiting for new routes."""
+    current = situation.state.current(deployment.id)
+    serving = situation.state.release(current.release) if current else None
+    if current is None or serving is None or release is None or serving.version != release.version:
+        return False
+    if current.routing.stranded or current.waits or current.silent_waits:
+        return True
+    return is_hit(situation, current) or buffering.may_be_buffering(situation, deployment.id)
+
+
+def _has_much_demand(release: Release) -> bool:
+    return sum(row.pps for row in release.chain.service.demand) >= MOST_BYTECODE_PPS
 
 
 def still_fits(

@@ -294,6 +294,8 @@ class Generation:
     """It is a detour through room that these releases have reserved, and do not use before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
+    awaits_machine_code: bool = False
+    """It has more demand than bytecode can be trusted to carry, and is no repair."""
 
 
 @dataclass(frozen=True)

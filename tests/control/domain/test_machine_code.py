@@ -7,9 +7,11 @@ import pytest
 
 from tasuki.emulator.device import compiling
 from tasuki.emulator.device.worker import Loader
-from tasuki.forwarding import Phase, Pipeline
-from tasuki.rollout import intent
-from tasuki.rollout.configs import MOST_BYTECODE_PPS, node_configs
+from tasuki.forwarding import Phase, Pipeline, Run
+from tasuki.rollout import generations, intent
+from tasuki.rollout.configs import node_configs
+from tasuki.rollout.routes import MOST_BYTECODE_PPS
+from tasuki.rollout.state import Wait
 from tests.control.domain.rig import NODES, bank, line_routes, nodes_in_this_process, segment
 from tests.rollout.scenario import Scenario
 
@@ -70,7 +72,6 @@ def test_a_new_version_with_much_demand_awaits_it_and_a_repair_never_does(pps, w
     assert not pending_routes_wait(scene)
 
 
-@pytest.mark.xfail(reason="New routes for the version that serves are all taken for a repair.", strict=True)
 def test_a_copy_that_a_drain_has_just_loaded_awaits_it_too():
     scene = Scenario()
     scene.deploy("a", "x", pps=MOST_BYTECODE_PPS, copies=1)
@@ -78,3 +79,15 @@ def test_a_copy_that_a_drain_has_just_loaded_awaits_it_too():
     scene.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
     scene.until(lambda: (pending := scene.leader.state.pending("a")) and host not in pending.hosts[0])
     assert pending_routes_wait(scene)
+
+
+def test_a_failure_ends_a_drains_wait_for_it():
+    scene = Scenario()
+    scene.deploy("a", "x", pps=MOST_BYTECODE_PPS, copies=1)
+    [[host]] = scene.leader.state.current("a").hosts
+    scene.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
+    scene.until(lambda: (pending := scene.leader.state.pending("a")) and host not in pending.hosts[0])
+    situation, waiting = scene.situation().draft(), scene.leader.state.pending("a")
+    situation.update_generation(scene.leader.state.current("a"), waits=(Wait(host, 0, 0, Run(0)),))
+    generations.advance(situation, scene.deployment("a"))
+    assert waiting.awaits_machine_code and waiting.number not in situation.state.generations

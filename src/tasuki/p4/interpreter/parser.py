@@ -10,7 +10,7 @@ def parse(packet: Packet) -> int:
     """Returns parser_error's code. What was extracted before an error stays extracted."""
     parser = packet.program.parser
     name: str | None = parser.start
-    steps = 0
+    steps = -parser.free_steps
     try:
         while name is not None:
             state = parser.states[name]

@@ -13,6 +13,7 @@ from itertools import count
 
 from tasuki import p4
 from tasuki.fabric import CARRIED_HEADER_PREFIX
+from tasuki.p4.program import OPENING_STATE
 from tasuki.split.naming import redirected
 from tasuki.split.parsing import (
     PREFIX,
@@ -221,7 +222,7 @@ class _Writer:
             steps += self._noting_length_offset() if LENGTH in self._received else ()
         else:
             following, states = self._source.parser.start, list(self._source.parser.states.values())
-        start = p4.ParserState(f"{PREFIX}start", tuple(steps), default=following)
+        start = p4.ParserState(OPENING_STATE, tuple(steps), default=following)
         return p4.Parser(start.name, {state.name: state for state in (start, *states)})
 
     def _frame_states(self) -> tuple[str | None, list[p4.ParserState]]:

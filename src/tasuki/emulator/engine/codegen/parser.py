@@ -34,12 +34,12 @@ class ParserCode:
         parser = self._program.parser
         self._assign(self._frame_bits, apply("<<", in_words(LENGTH), 3))
         self._code.jump(self._states[parser.start])
-        counts_steps = _can_time_out(parser)
+        counts_steps, most_steps = _can_time_out(parser), MAX_PARSER_STEPS + parser.free_steps
         for state in parser.states.values():
             self._code.place(self._states[state.name])
             if counts_steps:
                 self._assign(self._steps, apply("+", self._steps, state.counted_steps))
-                self._require(apply("<=", self._steps, MAX_PARSER_STEPS), "ParserTimeout")
+                self._require(apply("<=", self._steps, most_steps), "ParserTimeout")
             for step in state.steps:
                 self._step(step)
             self._select(state)
