@@ -87,7 +87,7 @@ def test_a_failure_ends_a_drains_wait_for_it():
     [[host]] = scene.leader.state.current("a").hosts
     scene.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
     scene.until(lambda: (pending := scene.leader.state.pending("a")) and host not in pending.hosts[0])
-    situation, waiting = scene.situation().draft(), scene.leader.state.pending("a")
+    situation, waiting = scene.situation.draft(), scene.leader.state.pending("a")
     situation.update_generation(scene.leader.state.current("a"), waits=(Wait(host, 0, 0, Run(0)),))
     generations.advance(situation, scene.deployment("a"))
     assert waiting.awaits_machine_code and waiting.number not in situation.state.generations
