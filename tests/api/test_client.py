@@ -10,15 +10,9 @@ from urllib.parse import urlsplit
 import pytest
 
 from tasuki import api
-from tasuki.client import Client, transport
+from tasuki.client import Client
 from tasuki.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from tests.support.cluster import FABRIC, body, running_rig
-
-
-@pytest.fixture(autouse=True)
-def _repeats_only_once_an_answer_is_lost(monkeypatch):
-    """The addresses that lose answers would take a client's asking who leads for its request."""
-    monkeypatch.setattr(transport, "LOOK_AROUND_EVERY_S", 3600)
 
 
 @contextmanager
@@ -30,12 +24,15 @@ def losing_answers(leader, meanwhile=lambda: None):
         def handle(self):
             head = b"".join(iter(self.rfile.readline, b"\r\n"))
             length = head.lower().partition(b"content-length:")[2].partition(b"\r")[0]
+            if head.startswith(b"GET /v1/caller "):  # The client asks whether it still leads.
+                self.wfile.write(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n")
+                return
             with socket.create_connection((address.hostname, address.port)) as onward:
                 onward.sendall(head + b"\r\n" + self.rfile.read(int(length or 0)))
                 onward.recv(1)
             meanwhile()
 
-    with socketserver.TCPServer(("127.0.0.1", 0), Relay) as server:
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield "http://{}:{}".format(*server.server_address)
         server.shutdown()

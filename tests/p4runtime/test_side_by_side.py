@@ -2,21 +2,25 @@
 
 import asyncio
 import itertools
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from types import SimpleNamespace
 
+import grpc
 import pytest
 from finsy.proto import gnmi, p4r
 
 from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.p4runtime.switch import Controllers
+from tasuki.p4runtime.p4info import read_p4info
+from tasuki.wire.p4runtime import calls
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
-from tests.p4runtime.test_packets import TO_CONTROLLER
+from tests.p4runtime.test_packets import TO_CONTROLLER, with_wider_headers
 from tests.p4runtime.test_truthfulness import HOST, cell, with_key
 from tests.support import externs
 from tests.support.cluster import RACKS, running_rig
@@ -86,22 +90,30 @@ def test_a_write_that_is_done_is_said_to_be_so_though_another_is_the_primary_by_
     assert with_key(controller, "other").write((DELETE, HOST)) == ["PERMISSION_DENIED"]
 
 
-def test_a_repeated_commit_does_not_end_a_later_pause(switch):
+@pytest.mark.parametrize("how", [Set.VERIFY_AND_COMMIT, Set.RECONCILE_AND_COMMIT, Set.COMMIT])
+def test_a_repeated_commit_does_not_end_a_later_pause(switch, how):
     rig, controller = switch.rig, switch.primary()
     rack = RACKS[0]
     controller.write((INSERT, HOST))
-    impatient = with_key(controller, "k")
+    impatient, wider = with_key(controller, "k"), with_wider_headers()
+    changed = {
+        "p4info": read_p4info(wider["p4info"]),
+        "p4_device_config": json.dumps(wider["program"]).encode(),
+    }
+    if how == Set.COMMIT:
+        controller.set_pipeline(Set.VERIFY_AND_SAVE, **changed)
     with ThreadPoolExecutor() as pool:
         rig.cluster.signal(signal.SIGSTOP, rack)  # So the version cannot go live, and the call waits.
         try:
-            first = pool.submit(impatient.set_pipeline, Set.VERIFY_AND_COMMIT)
+            first = pool.submit(impatient.set_pipeline, how, **changed)
             eventually(lambda: rig.client.deployment(switch.name).version == 2)
+            eventually(lambda: rig.client.deployment(switch.name).state != "paused")
             wait([first], timeout=1)
             rig.client.pause(switch.name)
             controller.close()
             wait([first])
             again = with_key(switch.primary(), "k")
-            repeat = pool.submit(again.set_pipeline, Set.VERIFY_AND_COMMIT)
+            repeat = pool.submit(again.set_pipeline, how, **changed)
             wait([repeat], timeout=3)
             assert not repeat.done()
             assert rig.client.deployment(switch.name).state == "paused"
@@ -238,3 +250,33 @@ async def test_packet_ins_that_one_role_is_passed_over_for_are_counted_once():
     for _ in range(2):
         loan.note_sent(fast)
     assert await told.get() == {"loan": 2}
+
+
+def test_the_rest_of_a_batch_that_was_cut_short_does_not_go_to_a_successor(switch):
+    rig, controller = switch.rig, switch.primary()
+    controller.write((INSERT, HOST))
+    batch = (MODIFY, exact("hosts", 1, action("forward", 1))), (MODIFY, cell(5))
+    hosts = rig.client.deployment(switch.name).hosts
+    with ThreadPoolExecutor() as pool:
+        rig.cluster.signal(signal.SIGSTOP, *hosts)  # So its entries are stored, and never live.
+        try:
+            first = pool.submit(with_key(controller, "cut").write, *batch)
+            eventually(lambda: controller.read(exact("hosts", 1))[0].action.action.params[0].value == b"\1")
+            controller.close()
+            wait([first])
+            rig.client.delete(switch.name)
+        finally:
+            rig.cluster.signal(signal.SIGCONT, *hosts)
+    switch.vni = rig.vni()
+    switch.deploy()
+    successor = switch.primary()
+    assert with_key(successor, "cut").write(*batch) == ["NOT_FOUND"]
+    assert successor.read(cell(0)) == [cell(0)]
+
+
+def test_a_pipeline_that_was_first_sent_before_its_switch_was_made_is_not_set(switch):
+    late = with_key(switch.primary(), "late")
+    late.options["metadata"] = [*late.options["metadata"], (calls.IDEMPOTENCY_AGE, "100000")]
+    with pytest.raises(grpc.RpcError, match="no longer known"):
+        late.set_pipeline()
+    assert switch.rig.client.deployment(switch.name).version == 1

@@ -89,6 +89,8 @@ class Written:
     revision: int
     rejections: Mapping[int, Rejection] = field(default_factory=dict)
     progress: bytes = b""
+    is_a_predecessors: bool = False
+    """It was made to a deleted deployment of the same name."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,7 +11,7 @@ a write that is still on its way, or come from a leader that has been deposed.
 import math
 from collections import defaultdict, deque
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
@@ -128,7 +128,7 @@ class Writer:
         name = deployment.rpartition("@")[0]
         for writes in (*self._deployments.values(), *(each for _, each in self._deleted)):
             if writes.id.rpartition("@")[0] == name and (earlier := writes.earlier_answer(repeatable)):
-                return earlier
+                return replace(earlier, is_a_predecessors=True)
         return None
 
     def may_have_forgotten(self, deployment: str, age_s: float) -> bool:

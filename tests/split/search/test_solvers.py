@@ -3,7 +3,8 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import ArrayNeed, Refusal
-from tasuki.split.search import Problem, Unit, Value
+from tasuki.split import Limits
+from tasuki.split.search import Problem, Unit, Value, solve
 from tests.split.search.problems import TINY, brute_force, check, random_problem, search, ticks
 
 
@@ -151,3 +152,13 @@ def test_a_chain_too_long_for_the_route_is_refused():
 def test_tables_that_cannot_share_switches_are_refused_without_a_claim_of_proof():
     (reason,) = search(Problem(tuple(Unit(f"t{i}", 40) for i in range(3)), ()), max_segments=2).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("max_hops", 3, 2, False)
+
+
+def test_a_table_gets_another_model_if_the_usual_one_has_none_of_its_kind_of_memory():
+    without_tcam, without_arrays = (
+        replace(TINY, tcam_blocks_per_stage=0),
+        replace(TINY, registers_per_stage=0),
+    )
+    problem = Problem((Unit("acl", 1, 1), Unit("count", arrays=(ArrayNeed("flows", 1),))), ())
+    found = solve(problem, Limits(without_tcam, 10, larger=(without_arrays,)), time_limit_s=1, clock=ticks())
+    assert len(found.segments) == 2

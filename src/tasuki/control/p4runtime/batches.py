@@ -122,6 +122,7 @@ async def write(switch: Switch, call: Call) -> None:
     name, age_s = switch.deployment.name, calls.age_s(call)
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
     if not (earlier and batch.follow(earlier)):  # What is done is done, whoever is the primary by now.
+        switch.require_own(earlier)
         await switch.require_primary(request)
         with switch.controllers.changing():
             async with switch.controllers.turn_of(repeatable):

@@ -37,10 +37,12 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
     request, config = await framing.take_apart(_Set, await calls.receive_request(call), "config")
     switch.require_device(request.device_id)
     repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
-    earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
+    name, age_s = switch.deployment.name, calls.age_s(call)
+    earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
     if earlier and earlier.progress == _DONE:  # What is done is done, whoever is the primary by now.
         await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
         return
+    switch.require_own(earlier)
     await switch.require_primary(request)
     if request.action not in (*_TAKE_A_CONFIG, _Set.COMMIT):
         raise invalid("The request has no action.")

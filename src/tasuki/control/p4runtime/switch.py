@@ -28,7 +28,7 @@ from tasuki.p4runtime.idle import IdleWatch
 from tasuki.rollout import Deployment, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
-from tasuki.writes import Repeatable
+from tasuki.writes import Repeatable, Written
 
 CACHED_PIPELINES_BYTES = 192 << 20
 RETURN_WITHIN_S = 35.0
@@ -184,6 +184,11 @@ class Switch:
         bare = copy.copy(request)
         bare.ClearField("election_id")
         return Repeatable.of(key, encode([bare.DESCRIPTOR.name, bare.SerializeToString(), *parts]))
+
+    def require_own(self, earlier: Written | None) -> None:
+        """Raise if what is left of a repeated request was meant for a deployment that has been deleted."""
+        if earlier and earlier.is_a_predecessors:
+            raise NotFoundError(f"{self.found.name} was deleted while this was under way. This is another.")
 
     def require_device(self, device_id: int) -> None:
         if device_id != self.device_id:

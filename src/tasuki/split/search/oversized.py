@@ -28,6 +28,9 @@ def scaled_down(problem: Problem, usual: SwitchModel, larger: Sequence[SwitchMod
 
 def _scaled_table(unit: Unit, usual: SwitchModel, larger: Sequence[SwitchModel]) -> Unit:
     def stages_on(model: SwitchModel) -> int:
+        lacks_sram = unit.sram_blocks and not model.sram_blocks_per_stage
+        if lacks_sram or (unit.tcam_blocks and not model.tcam_blocks_per_stage):
+            return model.stages + 1
         return least_stages(unit.sram_blocks, unit.tcam_blocks, model)
 
     own = next((model for model in larger if stages_on(model) <= model.stages), None)
