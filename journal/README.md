@@ -113,7 +113,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A copy that a drain has just loaded can take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
 - [A new store that has counted further replaces the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
-- [A restore can overload a link if a switch on a reserved detour is dead](bug-a-restore-overloads-a-second-detour.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
@@ -228,6 +227,7 @@ Some of these name a part that is still open.
 - [A replaced, removed or rotated token kept its access](bug-an-ended-token-kept-its-access.md)
 - [A reset was taken for death](bug-a-reset-was-taken-for-death.md)
 - [A restart erased a switch's counters, with no remark](bug-crash-erases-counters.md)
+- [A restore gave away the room of a way round a dead switch](bug-a-restore-overloads-a-second-detour.md)
 - [A restore granted a drain that a deployment's last copy had blocked](bug-restore-granted-a-blocked-drain.md)
 - [A restore ignored a change of the fabric](bug-restore-during-a-fabric-change.md)
 - [A restore that was cut short left no leader](bug-interrupted-restore.md)

@@ -9,5 +9,4 @@ was being reprogrammed. Another was admitted during the stop, onto the same link
 
 **Test.** `test_a_way_round_a_drain_keeps_its_room…` in `tests/rollout/test_stops.py`. Its restore failed before.
 
-**Cost.** That room stays reserved until the maintenance ends. A way that was reserved earlier is not replaced: if a switch on that is dead,
-the start can still meet a full link, as any repair can.
+**Cost.** That room stays reserved until the maintenance ends. A way round a dead switch [is kept in another way](bug-a-restore-overloads-a-second-detour.md).

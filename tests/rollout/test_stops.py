@@ -17,7 +17,6 @@ from tasuki.rollout import (
 )
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
-from tests.simulator.promises import BrokenPromiseError
 from tests.simulator.tenants import MODEL
 
 
@@ -295,11 +294,6 @@ def test_a_way_round_a_drain_keeps_its_room_although_it_also_goes_round_somethin
     assert version_met(world, "a") == 1
 
 
-@pytest.mark.xfail(
-    reason="A detour that is reserved is not replaced by the one in use.",
-    raises=BrokenPromiseError,
-    strict=True,
-)
 def test_a_restore_overloads_no_link_although_a_switch_on_the_reserved_detour_is_dead():
     links = "wh9 hm9 me9 ht3 ts3 se3 hu3 uv3 ve3"
     world = Scenario(fabric(links, "hv", from_rack="w", other_rack="v", to_rack="e"))
@@ -314,3 +308,19 @@ def test_a_restore_overloads_no_link_although_a_switch_on_the_reserved_detour_is
     world.submit("b", "x", racks=(1, -1), copies=1)
     start(world)
     world.wait(15)  # The links of each stored state have been checked.
+
+
+@pytest.mark.parametrize("interruptions", [[stop], [restore], [stop, restore], [restore, restore]])
+def test_a_way_round_a_dead_switch_keeps_its_room_until_the_start(interruptions):
+    world = Scenario(fabric("wh9 hm9 me9 hu3 uv3 ve3", "hv", from_rack="w", other_rack="v", to_rack="e"))
+    build = world.build("a", "x", copies=1)
+    world.acknowledge("a", build, world.propose("a", build, frozenset("v")))
+    world.settle()
+    world.wiring.kill("m")
+    world.wait(5)
+    for interruption in interruptions:
+        interruption(world)
+    world.submit("b", "x", racks=(1, -1), copies=1)
+    start(world)
+    world.wait(15)  # The links of each stored state have been checked.
+    assert version_met(world, "a") == 1

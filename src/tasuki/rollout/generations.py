@@ -37,7 +37,7 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     if release and release.version != deployment.live_version and _has_all_traffic(situation, current, older):
         _mark_live(situation, deployment, release.version)
     if release and deployment.is_starting and _has_reached_its_racks(situation, current):
-        situation.update_deployment(deployment, is_starting=False)
+        situation.update_deployment(deployment, is_starting=False, load_at_stop={})
     losses.count_losses(situation, current)
     for old in older:
         _retire(situation, old)

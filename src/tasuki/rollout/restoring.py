@@ -32,10 +32,10 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     _book_unsaved_registers(state, fabric, now_s)
     for current in filter(None, map(saved.current, saved.deployments)):
         keep_room_of_detour(state, current, is_stopping=True)
+    for deployment in saved.deployments.values():
+        state.deployments[deployment.id] = without_routes(state, deployment)
     forget_lost_detours(state, fabric)
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
-    for deployment in saved.deployments.values():
-        state.deployments[deployment.id] = without_routes(deployment)
     for node in saved.tallies.keys() - fabric.neighbours.keys():
         accounts.retire_node(state, node, now_s)
     for name, request in saved.maintenance.items():
@@ -78,7 +78,7 @@ def misfits(state: State, fabric: Fabric) -> list[Reason]:
     for deployment in state.deployments.values():
         first = state.next_release(deployment) or state.release(deployment.target)
         alone = replace(deployment, target=first.serial if first else None, serving=None, interim=None)
-        running.deployments[deployment.id] = alone
+        running.deployments[deployment.id] = replace(alone, load_at_stop={})
     situation = Situation(Network(fabric), running, Observed(), 0.0)
     for deployment in deployments:
         others = occupancy(situation, besides=deployment.id)

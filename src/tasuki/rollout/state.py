@@ -201,6 +201,7 @@ class Deployment:
 
     A planned stop or a restore takes its routes away, and leaves `serving` as it is. So that release keeps
     its room and its VNIs, and a pause holds it. The deployment `is_starting` until its racks have routes.
+    Until it has any, it also keeps the `load_at_stop`, which its last routes had beyond what is reserved.
 
     `id` differs between two deployments that had the same name. `stuck` says why `stuck_release`, which
     ought to move to other switches, could not.
@@ -218,6 +219,7 @@ class Deployment:
     stuck_release: int | None = None
     interim: int | None = None
     is_starting: bool = False
+    load_at_stop: Load = field(default_factory=dict)
     clears_counters_at: int | None = None
     """The version by which its counters are to be cleared, until they have been."""
 

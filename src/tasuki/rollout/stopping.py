@@ -16,9 +16,11 @@ from functools import partial
 from itertools import chain
 
 from tasuki.forwarding import Phase
+from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout import accounts, custody, generations, losses
 from tasuki.rollout.counters import counting_copies
 from tasuki.rollout.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
+from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, keep_room_of_detour
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
@@ -159,9 +161,17 @@ def has_restarted(situation: Situation) -> bool:
     return bool(in_reach)
 
 
-def without_routes(deployment: Deployment) -> Deployment:
-    """Return a deployment whose routes are being taken away, and that is to come back with what it served."""
-    return replace(deployment, is_starting=deployment.serving is not None, stuck=())
+def without_routes(state: State, deployment: Deployment) -> Deployment:
+    """Return a deployment whose routes are being taken away, and that is to come back with what it served.
+
+    A way round a dead switch may be the only one at the start too. So it keeps the room that it has now,
+    unless that was only borrowed.
+    """
+    current, load = state.current(deployment.id), deployment.load_at_stop
+    if current and (release := state.release(current.release)):
+        reserved, running = charge_for(release).load, {} if current.borrows_from else current.routing.load
+        load = {link: mbps for link, mbps in running.items() if mbps > reserved.get(link, 0) + TOLERANCE_MBPS}
+    return replace(deployment, is_starting=deployment.serving is not None, stuck=(), load_at_stop=load)
 
 
 def _end_all_routes(given: Situation, author: str) -> State:
@@ -177,12 +187,12 @@ def _end_all_routes(given: Situation, author: str) -> State:
         current = state.current(deployment.id)
         if current and current.release is not None:
             keep_room_of_detour(state, current, is_stopping=True)
+            state.deployments[deployment.id] = without_routes(state, deployment)
             number = state.next_serial()
             state.generations[number] = Generation(
                 number, deployment.id, None, NO_ROUTES, {}, (), frozenset(), situation.now_s, Stage.COMMITTED
             )
             custody.pass_on(situation, current, state.generations[number], state.release(current.release))
-            state.deployments[deployment.id] = without_routes(deployment)
     return state
 
 

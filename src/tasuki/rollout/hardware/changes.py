@@ -58,6 +58,12 @@ def forget_lost_detours(state: State, fabric: Fabric) -> None:
         links = set(release.detour_load).union(*(pairwise(route.path) for route in release.detour_routes))
         if any(link not in fabric.capacity_mbps or frozenset(link) in given_up for link in links):
             state.releases[release.serial] = replace(release, detour_load={}, detour_routes=())
+    for deployment in list(state.deployments.values()):
+        if any(
+            link not in fabric.capacity_mbps or frozenset(link) in given_up
+            for link in deployment.load_at_stop
+        ):
+            state.deployments[deployment.id] = replace(deployment, load_at_stop={})
 
 
 # Asking for one
