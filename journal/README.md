@@ -112,7 +112,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A copy that a drain has just loaded can take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
-- [A new store that has counted further replaces the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
@@ -194,6 +193,7 @@ Some of these name a part that is still open.
 - [A new leader passed on an old sweep](bug-a-new-leader-passed-on-an-old-sweep.md)
 - [A new leader showed a silent rack's old counts as fresh](bug-a-new-leader-took-old-counts-for-fresh.md)
 - [A new primary lost its first packet-in](bug-a-new-primary-lost-its-first-packet-in.md)
+- [A new store that had counted further replaced the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
 - [A newcomer took the primary's place when the leader changed](bug-two-primaries-across-a-leader-change.md)
 - [A packet that grew too large got no ICMP](bug-a-grown-packet-got-no-icmp.md)
 - [A parser's loop timed out once split](bug-a-parser-loop-timed-out-once-split.md)

@@ -10,5 +10,4 @@ the backup has one.
 
 **Test.** `test_a_store_that_was_lost_replaces_no_good_backup` and `test_a_blank_store_is_behind…` in `tests/cluster/test_backups.py`.
 
-**Cost.** The old file is read first. A store has no identity, so a new one that is in use and has counted further than the backup still
-replaces it.
+**Cost.** The old file is read first. A new store that is in use needed [more](bug-a-new-store-can-replace-a-backup.md).

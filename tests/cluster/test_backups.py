@@ -12,7 +12,7 @@ from tasuki import api
 from tasuki.client import Client
 from tasuki.cluster import running_cluster, running_machine
 from tasuki.cluster.etcd import find_etcd
-from tasuki.control import ledger, recovery, schema
+from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.digests import digest
 from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.rollout import State
@@ -83,7 +83,6 @@ def test_a_store_that_was_lost_replaces_no_good_backup(tmp_path):
         assert store(rig, "backup", file).returncode == 0
 
 
-@pytest.mark.xfail(reason="A store has no identity, only a serial.", raises=AssertionError, strict=True)
 def test_nor_does_a_new_store_that_is_in_use_and_has_counted_further(rig, tmp_path):
     store(rig, "backup", tmp_path / "file").check_returncode()
     earlier, another = read_backup(tmp_path / "file"), Scenario()
@@ -92,6 +91,47 @@ def test_nor_does_a_new_store_that_is_in_use_and_has_counted_further(rig, tmp_pa
     new.serial = recovery.state_of(earlier).serial + 1
     values = schema.migration({}) | ledger.changes(State(), new)
     assert recovery.is_behind(replace(earlier, values=values), earlier)
+
+
+@pytest.mark.parametrize("fate", ["lost", "rolled back", "restored"])
+def test_a_store_that_went_another_way_never_replaces_a_backup_however_far_it_gets(tmp_path, fate):
+    state, monday, tuesday = tmp_path / "state", tmp_path / "monday", tmp_path / "tuesday"
+    with running_rig(state) as rig:
+        rig.deploy("app", 100)
+    assert store(rig, "backup", monday).returncode == 0
+    shutil.copytree(state, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copy(monday, tuesday)
+    with running_rig(state) as rig:
+        rig.deploy("precious", 200)
+    assert store(rig, "backup", tuesday).returncode == 0
+    saved = tuesday.read_bytes()
+
+    if fate == "restored":
+        assert store(rig, "restore", monday, "--yes").returncode == 0
+    with running_rig({"lost": tmp_path / "new", "rolled back": tmp_path / "copy"}.get(fate, state)) as rig:
+        for number in range(3, 7):
+            rig.deploy(f"other{number}", 100 * number)
+            rig.client.delete(f"other{number}")
+        refused = store(rig, "backup", tuesday)
+        assert ("was not replaced" in refused.stderr, tuesday.read_bytes() == saved) == (True, True)
+        assert (store(rig, "backup", monday).returncode == 0) == (fate != "lost")
+
+
+def test_a_store_continues_its_own_backups_from_before_lineages_and_from_many_leaders_ago(rig, tmp_path):
+    def led(copy, *, terms):
+        for _ in range(terms):
+            change = lineage.new_stretch(copy.values, after_commit=copy.last_commit)
+            copy = replace(copy, values=copy.values | change, last_commit=copy.last_commit + 1)
+        return copy
+
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    saved = read_backup(tmp_path / "file")
+    unnamed = replace(saved, values={key: value for key, value in saved.values.items() if key != "lineage"})
+    for terms in (1, 256, 257, 300):
+        assert not recovery.is_behind(led(saved, terms=terms), saved)
+        assert not recovery.is_behind(led(unnamed, terms=terms), unnamed)
+        assert recovery.is_behind(led(unnamed, terms=terms), saved)
+    assert recovery.is_behind(saved, unnamed)  # It began empty, and so is not the store that was upgraded.
 
 
 def test_a_blank_store_is_behind_a_backup_however_far_it_has_counted(rig, tmp_path):

@@ -10,7 +10,7 @@ import structlog
 import uvloop
 
 from tasuki.addresses import host_and_port
-from tasuki.control import ledger, schema
+from tasuki.control import ledger, lineage, schema
 from tasuki.control.builds import compile_version
 from tasuki.control.domain.fleet import reaches_a_controller
 from tasuki.control.forgetting import forget_counts
@@ -123,8 +123,9 @@ async def refuses_connections(address: str) -> bool:
 
 
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
-    if changes := await asyncio.to_thread(schema.migration, await term.load()):
-        await term.commit(changes)
+    stored = await term.load()
+    migration = await asyncio.to_thread(schema.migration, stored)
+    await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)
     if topology := state.topology:

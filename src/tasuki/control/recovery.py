@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import api
-from tasuki.control import ledger, schema
+from tasuki.control import ledger, lineage, schema
 from tasuki.fabric import Fabric
 from tasuki.rollout import State, restoring
 from tasuki.rollout.hardware.records import Home, Topology, pack
@@ -35,9 +35,18 @@ def losses(copy: Backup) -> list[Loss]:
 def is_behind(copy: Backup, earlier: Backup) -> bool:
     """Say whether a copy cannot have come from a later state of the store that an earlier one is of.
 
-    That is so if the store was lost or rolled back. A new one may soon have counted further, but is blank.
+    That is so if the store was lost or rolled back. But an earlier copy that never held anything is no loss.
     """
     new, old = state_of(copy), state_of(earlier)
+    ours, theirs = lineage.of(copy.values), lineage.of(earlier.values)
+    if _is_blank(old):
+        return False
+    if theirs:
+        return not ours or not ours.continues(
+            theirs, commit=copy.last_commit, earlier_commit=earlier.last_commit
+        )
+    if ours:  # The earlier copy is from before lineages, so the store must have been that far even then.
+        return ours.first_serial < old.serial
     return new.serial < old.serial or (_is_blank(new) and bool(old.deployments or old.tenants))
 
 
@@ -78,6 +87,7 @@ def ledger_after_restore(
     if reasons := [api.Reason.model_validate(each) for each in restoring.misfits(state, fabric)]:
         raise api.RefusedError(f"The backup does not fit the fabric. {reasons[0].message}", reasons)
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
+    values |= lineage.new_stretch(copy.values, after_commit=copy.last_commit)
     return {key: value for key, value in values.items() if value is not None}
 
 

@@ -37,6 +37,7 @@ class Backup:
     values: dict[str, bytes]
     blobs: list[bytes]
     differences: tuple[tuple[str, bytes], ...] = ()
+    last_commit: int = 0
 
     def contents(self) -> Iterator[tuple[str, bytes]]:
         """Yield each blob that can be read, after the digest of its base if it has one."""
@@ -63,11 +64,13 @@ async def read_store(store: Store) -> Backup:
     if head is None:
         raise InputError("The store has never had a leader, so it holds nothing.")
     stored = [(blobs.name_and_base(name)[1], packed) for name, packed in _under(blobs.PREFIX, found).items()]
+    replayed = ledger.replay(_under(ledger.PREFIX, found))
     return Backup(
         epoch=Head.decode(head).epoch,
-        values=ledger.replay(_under(ledger.PREFIX, found)).values,
+        values=replayed.values,
         blobs=[packed for base, packed in stored if not base],
         differences=tuple((base, packed) for base, packed in stored if base),
+        last_commit=replayed.number,
     )
 
 

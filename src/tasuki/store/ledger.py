@@ -77,6 +77,10 @@ class Ledger:
         found = records.assemble(await fence.scan(KeyRange.under(PREFIX)))
         return cls(fence, await asyncio.to_thread(replay, found))
 
+    @property
+    def last_commit(self) -> int:
+        return self._state.number
+
     async def values(self) -> dict[str, bytes]:
         async with self._turn:
             return dict(self._state.values)

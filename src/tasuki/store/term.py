@@ -90,6 +90,11 @@ class Term:
         self._fence.check()
         return await self._ledger.values()
 
+    @property
+    def last_commit(self) -> int:
+        """The number of the ledger's latest commit."""
+        return self._ledger.last_commit
+
     async def commit(self, changes: Changes) -> None:
         """Set these keys, and delete those given None: all or none, durably, in the order of the calls."""
         await self._finish(self._ledger.commit(dict(changes)))
