@@ -10,12 +10,14 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import httpx
 
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster, StateFolder
+from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.requests import Upgrade, ask
 from tasuki.cluster.service import ask_for_a_stop
 from tasuki.fabric import dump_fabric
@@ -129,6 +131,20 @@ def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path
         with running_rig(tmp_path) as rig:
             assert mark_of(rig, "app", 100) == 7
             assert rig.cluster.directory().nodes[RACKS[0]].vxlan == before.nodes[RACKS[0]].vxlan
+
+
+def test_it_does_so_after_a_change_of_the_fabric_has_pinned_the_supervisors_port(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        rig.client.apply_fabric(
+            dump_fabric(replace(FABRIC, metadata_budget_bytes=FABRIC.metadata_budget_bytes + 1))
+        )
+        eventually(lambda: Blueprint.read(rig.cluster.state.blueprint_file).probe_ports)
+        taken = rig.cluster.directory().nodes[RACKS[0]].process_probe
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
+        stranger.bind((taken.host, taken.port))
+        with running_rig(tmp_path) as rig:
+            assert mark_of(rig, "app", 100) == 7
 
 
 async def test_a_stop_is_waited_for_as_long_as_its_leader_works_at_it():

@@ -75,7 +75,7 @@ def up_again(state: StateFolder, conduct: Conduct) -> None:
         blueprint, machine = Blueprint.read(state.blueprint_file), inheritance.machine
         is_alone = list(blueprint.machines) == [LOCAL_MACHINE] and not blueprint.authority
         for process in blueprint.processes.values() if is_alone else ():
-            for port in process.ports.values():
+            for port in (*process.ports.values(), *blueprint.probe_ports.values()):
                 ports.reclaim(port)
         take_port = ports.take if is_alone else _later_ports(blueprint, machine)
         Service(machine, state, conduct, take_port).run(
@@ -127,7 +127,8 @@ def with_free_ports(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
             log.warning(
                 "a port was taken, and has moved", name=name, old=port, new=processes[name].ports[kind]
             )
-    return replace(blueprint, processes=processes)
+    # Nothing runs that knows the supervisor's own port, so that goes back to the first node's.
+    return replace(blueprint, processes=processes, probe_ports={})
 
 
 def _as_chosen(blueprint: Blueprint, choices: Choices) -> Blueprint:
