@@ -118,7 +118,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Another deployment's detour keeps a copy waiting for ever](bug-anothers-detour-keeps-a-copy-waiting.md)
 - [Clearing millions of counters is one step of the leader](bug-clearing-millions-of-counters.md)
 - [Failures that still cost packets, or a true reason](bug-failures-that-still-cost-packets.md)
-- [On several machines, the store of a stopped cluster cannot be reached](bug-stopped-store-on-several-machines.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Packet-ins on their way to a controller are lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
 - [The first drop at a cut is counted late](bug-the-first-drop-at-a-cut-is-counted-late.md)
@@ -332,6 +331,7 @@ Some of these name a part that is still open.
 - [Old deletes removed a new version's own rows](bug-old-deletes-removed-new-rows.md)
 - [On full cores, a backlog fed itself](bug-a-backlog-fed-itself-on-full-cores.md)
 - [On one machine, a rotation left etcd's key as it was](bug-rotation-kept-etcds-key.md)
+- [On several machines, the store of a stopped cluster could not be reached](bug-stopped-store-on-several-machines.md)
 - [One Read showed half of an atomic Write](bug-a-read-showed-half-an-atomic-write.md)
 - [One SIGTERM just after `tasuki upgrade` skipped the planned stop](bug-signal-after-upgrade.md)
 - [One bad update in a large batch hung the leader](bug-one-bad-update-hung-the-leader.md)

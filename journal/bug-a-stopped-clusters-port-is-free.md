@@ -10,6 +10,17 @@ still polls it with a token, such as Prometheus or an open page, would send that
 close the gap, but every client would then need the authority, and that was not done. Nothing short of TLS can do:
 a port is held only by a process, and a program that sends its token first cannot be warned.
 
-**Test.** `tests/cluster/test_impostors.py`, where it is expected to fail.
+**Why plain HTTP cannot be mended.** Such a client writes its token as soon as it is connected, so either the stranger must not get the port, or
+the token must be worthless.
+
+- A port above 1023 is held only by an open socket. A process that stays behind would break the promise that a stop ends everything, and
+  is gone after a reboot. Lower ports need root.
+- A token that dies with each stop breaks the promise that a folder resumes with the same one, and every tenant's too.
+- The page could challenge the server first. But a stranger who has the port has the origin, and serves the next page itself.
+
+**What does work.** A cluster file with one machine gives the API TLS, and [operating.md](../docs/operating.md#one-machine) now says so. It is not the
+default, since clients of `tasuki up FABRIC` are promised plain `http://` addresses.
+
+**Test.** `tests/cluster/test_impostors.py` has one that is expected to fail for plain HTTP, and one that passes with TLS.
 
 **Found by.** A developer, from the reviews' leads or while mending their finds.

@@ -5,8 +5,7 @@
 **Cause.** They only connected, and the members stop with `tasuki up`.
 
 **Fix.** On one machine the command holds the state folder and runs the members, under the usual admission
-(`cluster/store_access.py`). On several, it says that `tasuki up` must run on the members' machines. No orchestrator need
-lead there.
+(`cluster/store_access.py`). On several, [the members must be served](bug-stopped-store-on-several-machines.md).
 
 **Test.** `tests/cluster/test_backups.py`, `test_a_stopped_cluster_on_etcd…`.
 

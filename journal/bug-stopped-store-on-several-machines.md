@@ -1,13 +1,16 @@
-# Open: on several machines, the store of a stopped cluster cannot be reached
+# On several machines, the store of a stopped cluster could not be reached
 
-**Seen.** The author of [the fix for one machine](bug-stopped-etcd-cluster.md) left it. `store verify`, `backup` and `restore` say that the
-store has no quorum, and what to do.
+**Seen.** The author of [the fix for one machine](bug-stopped-etcd-cluster.md) left it. `store verify`, `backup` and `restore` needed
+`tasuki up`, which also starts the switches, and has them carry traffic with the state that is about to be replaced.
 
-**Cause.** The members stop with `tasuki up`, and nothing is left on the other machines that could start them. One machine's disk alone may
-lack acknowledged writes, so reading that would give a wrong backup.
+**Cause.** The members stop with `tasuki up`, and only that could start them.
 
-**Fix.** None. Run `tasuki up` on the members' machines first. No orchestrator need lead.
+**Fix.** `tasuki store serve` runs a machine's members alone, by the usual rules of admission. A cluster file with one machine needs not
+even that. No command on one machine of several can do without the others. Machine A's folder is the same whether all three ended together,
+or B and C went on and acknowledged more. So a backup from it alone would be wrong in the second case, and a restore into it alone would be
+outvoted.
 
-**Test.** `test_a_stopped_cluster_on_several_machines_is_backed_up` in `tests/cluster/test_backups.py`, which is expected to fail.
+**Test.** `test_a_stopped_cluster_on_several_machines_is_backed_up` in `tests/cluster/test_backups.py`. It used to ask for what cannot be
+done. It now serves the members, and also restores.
 
-**Cost.** None.
+**Cost.** One command must be run on each member's machine. With no quorum the others wait 10 s before they say so.

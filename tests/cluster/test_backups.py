@@ -3,6 +3,8 @@
 import json
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import ExitStack, closing
 from dataclasses import replace
 
@@ -288,9 +290,25 @@ def test_a_stopped_cluster_on_etcd_is_backed_up_restored_and_started_with_a_dama
 
 
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
-@pytest.mark.xfail(reason="A command cannot start the store's members on other machines.", strict=True)
 @pytest.mark.timeout(300)
 def test_a_stopped_cluster_on_several_machines_is_backed_up(tmp_path):
     with running_machines(pods(2), tmp_path):
         pass
-    assert tasuki("store", "backup", tmp_path / "backup", "--state", tmp_path / "a").returncode == 0
+    here = ("--state", tmp_path / "a")
+    with ExitStack() as stack:
+        servers = []
+        for name in "abc":
+            command = [sys.executable, "-m", "tasuki", "store", "serve", "--state", tmp_path / name]
+            servers.append(stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE)))
+            stack.callback(servers[-1].terminate)
+        assert all(server.stdout.readline().startswith(b"Started") for server in servers)
+        eventually(lambda: tasuki("store", "verify", *here).returncode == 0)
+        assert tasuki("store", "backup", tmp_path / "backup", *here).returncode == 0
+        assert tasuki("store", "restore", tmp_path / "backup", "--yes", *here).returncode == 0
+        assert tasuki("store", "backup", tmp_path / "after", *here).returncode == 0
+    assert [server.returncode for server in servers] == [0, 0, 0]
+    # No orchestrator has led in between.
+    assert read_backup(tmp_path / "after").epoch == read_backup(tmp_path / "backup").epoch + 1
+    with ExitStack() as stack:
+        machines = [stack.enter_context(running_machine(tmp_path / "file", m, tmp_path / m)) for m in "abc"]
+        assert "restored" in [each.kind for each in stack.enter_context(patient_client(machines[0])).events()]

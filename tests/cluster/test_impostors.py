@@ -5,6 +5,7 @@ import contextlib
 import os
 import resource
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -16,8 +17,9 @@ import pytest
 
 from tasuki import api
 from tasuki.client import Client
-from tasuki.cluster import running_cluster
+from tasuki.cluster import running_cluster, running_machine
 from tasuki.cluster.agent import ask_leader
+from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, Process
 from tasuki.cluster.layout.ports import LOOPBACK
@@ -32,7 +34,9 @@ from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.peers import StrangerError, require_listener
 from tasuki.workload import clos
+from tests.cluster.test_up import tasuki
 from tests.support.strangers import NOBODY, as_stranger, needs_root
+from tests.support.streams import patient_client, write_cluster_file
 from tests.support.waiting import until
 
 pytestmark = [needs_root, pytest.mark.timeout(180)]
@@ -206,6 +210,27 @@ def test_a_folder_with_a_strangers_entry_is_refused(tmp_path, name):
     os.chown(tmp_path / name, NOBODY, NOBODY)
     with pytest.raises(ConflictError, match=f"belongs to user {NOBODY}"), StateFolder(tmp_path).held():
         pass
+
+
+def test_with_tls_on_one_machine_a_stranger_at_a_stopped_clusters_port_hears_no_token(tmp_path):
+    if find_etcd() is None:
+        pytest.skip("etcd is not installed: run `make etcd`")
+    write_cluster_file(clos(pods=1, racks=1, planes=1, spines=1), tmp_path / "file", "a")
+    with (
+        running_machine(tmp_path / "file", "a", tmp_path / "a") as cluster,
+        patient_client(cluster) as client,
+    ):
+        client.cluster()
+        url, authority = httpx.URL(cluster.api[0]), cluster.state.read_info().authority
+    assert tasuki("store", "verify", "--state", tmp_path / "a").returncode == 0
+    with as_stranger():
+        stranger = socket.create_server((url.host, url.port))
+    with stranger:
+        trust, headers = ssl.create_default_context(cafile=authority), {"Authorization": cluster.token}
+        with pytest.raises(httpx.TransportError):
+            httpx.get(url, headers=headers, verify=trust, trust_env=False, timeout=1)
+        with stranger.accept()[0] as connection:
+            assert cluster.token.encode() not in connection.recv(1 << 16)
 
 
 @pytest.mark.xfail(

@@ -126,6 +126,24 @@ def restore(
     typer.echo(f"Restored {_summary(copy)} from {file}.")
 
 
+@app.command()
+def serve(state: State) -> None:
+    """Run this machine's store members alone, until interrupted, for a stopped cluster on several machines.
+
+    Run it wherever there is a member. `verify`, `backup` and `restore` then work, and no switch starts.
+
+    Example:
+      tasuki store serve --state /var/lib/tasuki
+    """
+    from tasuki.cluster import StateFolder
+    from tasuki.cluster.store_access import serve_members
+    from tasuki.logs import configure_logging
+
+    configure_logging("supervisor")
+    say = partial(typer.echo, "Started. The store answers once all three members run. Ctrl-C ends it here.")
+    asyncio.run(serve_members(_blueprint(state), StateFolder(state), say))
+
+
 def _blueprint(state: Path) -> "Blueprint":
     from tasuki.cluster import StateFolder
     from tasuki.cluster.layout.blueprint import Blueprint
