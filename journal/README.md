@@ -272,6 +272,7 @@ Some of these name a part that is still open.
 - [A write that switches had no room for hung drains](bug-a-group-write-hung-drains.md)
 - [A written clone session was thrown away](bug-a-written-session-was-left-out.md)
 - [After a change of the fabric, one taken port kept a stopped cluster from starting](bug-a-taken-port-stopped-a-changed-cluster.md)
+- [After a crash in a rotation, the stopped store could not be verified, backed up or restored](bug-a-killed-rotation-shut-the-store.md)
 - [After a long pause, packets with a path were dropped](bug-a-long-pause-dropped-packets-with-a-path.md)
 - [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)

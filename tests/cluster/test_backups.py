@@ -14,12 +14,15 @@ from tasuki import api
 from tasuki.client import Client
 from tasuki.cluster import running_cluster, running_machine
 from tasuki.cluster.etcd import find_etcd
+from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.machines import with_new_secrets
 from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.digests import digest
 from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.rollout import State
 from tasuki.rollout.hardware.records import FabricChange, Step, Topology, pack
 from tasuki.store import read_backup
+from tasuki.workload import clos
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
 from tests.live.test_fabric_changes import pods
@@ -287,6 +290,16 @@ def test_a_stopped_cluster_on_etcd_is_backed_up_restored_and_started_with_a_dama
     with running_rig(tmp_path, "etcd") as rig:
         assert mark_of(rig, "app", 100) == 7
         assert "restored" in [event.kind for event in rig.client.events()]
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
+@pytest.mark.timeout(300)
+def test_a_cluster_that_died_between_a_new_certificate_and_its_key_is_verified(tmp_path):
+    with running_cluster(clos(pods=1, racks=1, planes=1, spines=1), tmp_path, store="etcd") as cluster:
+        blueprint = Blueprint.read(cluster.state.blueprint_file)
+    [machine] = with_new_secrets(blueprint).machines.values()
+    blueprint.store_tls(cluster.state).certificate.write_text(machine.certificate)
+    assert tasuki("store", "verify", "--state", tmp_path).returncode == 0
 
 
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")

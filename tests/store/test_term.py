@@ -1,6 +1,8 @@
 """What an orchestrator relies on. Every test runs on SQLite and on etcd."""
 
 import asyncio
+import contextlib
+import itertools
 import random
 from contextlib import asynccontextmanager
 from itertools import pairwise
@@ -22,6 +24,7 @@ from tasuki.store import (
 )
 from tasuki.store.backends.interface import KeyRange
 from tasuki.store.election import bid
+from tasuki.store.fence import HEAD_KEY
 from tests.support.waiting import until
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
@@ -372,6 +375,40 @@ async def test_a_backup_restores_over_a_running_leader_and_into_another_store(st
                 assert successor.epoch > term.epoch
                 assert await successor.load() == {"program": name.encode()}
                 assert await successor.get_blob(name) == noise(1 << 20)
+
+
+async def test_a_restore_that_is_killed_at_any_write_leaves_the_old_content_or_the_new(store):
+    class KilledError(Exception):
+        pass
+
+    def fate():
+        nonlocal writes_left
+        writes_left -= 1
+        if writes_left < 0:
+            raise KilledError
+        return "delivered"
+
+    program, edit = noise(600_000), noise(600_000) + b"edited"
+    old, new = {"kept": b"old", "later": b""}, {"kept": b"new", "large": noise(600_000)}
+    async with leading(store) as term:
+        names = await term.put_blobs([program, edit])
+        await term.shrink_blobs([tuple(names)])
+        await term.commit(new)
+        backup = await read_store(store)
+    for writes in itertools.count():
+        async with leading(store) as term:
+            await term.commit(dict.fromkeys(new) | old)
+            await term.sweep_blobs(set)
+        writes_left, dying = writes, Unreliable(store, fate)
+        dying.scan_several = store.scan_several
+        with contextlib.suppress(KilledError, DeposedError):
+            await restore(dying, backup)
+        await (await bid(store, await store.get(HEAD_KEY), "next", "")).resign()
+        left = await read_store(store)
+        assert left.values == old or (left.values == new and left.sound_blobs() == set(names))
+        if writes_left >= 0:
+            break
+    assert left.values == new
 
 
 async def test_a_damaged_backup_is_refused(store, tmp_path):

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from dataclasses import replace
 
-from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.blueprint import Blueprint, install_certificate
 from tasuki.cluster.layout.ports import PortClaims
 from tasuki.cluster.processes.children import open_fork_servers
 from tasuki.cluster.processes.supervisor import Supervisor
@@ -78,6 +78,8 @@ def _take_folder(stack: AsyncExitStack, state: StateFolder) -> bool:
 
 @asynccontextmanager
 async def _running_members(blueprint: Blueprint, machine: str, state: StateFolder) -> AsyncIterator[None]:
+    if blueprint.authority or blueprint.store_authority:  # A crash may have left the files half replaced.
+        install_certificate(state, blueprint.authorities(), blueprint.machines[machine])
     members = members_of(blueprint, machine, state)
 
     async def supervise() -> None:
