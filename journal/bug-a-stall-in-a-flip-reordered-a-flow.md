@@ -4,11 +4,13 @@
 
 **Cause.** A `Deliver` gave up on the older one after 150 ms, long before a silent neighbour is fenced.
 
-**Fix.** It waits 2 s, so a stall either ends in time or has become a failure. That [can still reorder](bug-a-fence-in-a-flip-reorders-a-flow.md).
+**Fix.** It waits 2 s, so a stall either ends in time or has become a failure. That had [a gap](bug-a-fence-in-a-flip-reorders-a-flow.md).
 
-**Open.** A switch that is only short of a core is not fenced, and can be later still. With no bound it would stop all of a port's flows, and fill their hold.
+**No fix is possible** for a stall of any length. Let a packet be stuck on the old routes for longer than its port's later packets take to fill the rack's
+memory. The rack must then deliver those, which reorders the flow, or drop packets that have a path, or the stuck one must be dropped although it has one.
+The fifth promise forbids the last two. So the wait has a bound. It is 2 s and not the memory, since it stops all of the port's flows.
 
-**Test.** The last two of `tests/forwarding/test_order.py`. The second is expected to fail.
+**Test.** The two that use `order_after_a_stall_in_a_flip` in `tests/forwarding/test_order.py`.
 
 **Cost.** When old routes are slow to close, as in a repair round a paused switch, the port's packets are up to 2 s late, and come in a burst.
 

@@ -7,8 +7,8 @@ another route than their flows took.
 
 **Fix.** A group's new packets queue behind its buffered ones. At an endpoint, all that is buffered for a port enters the new
 `Ingress` oldest first, and that one buffers its own meanwhile. With [refusals](bug-packets-waited-on-a-switch-with-no-way-on.md),
-most packets now wait there. For those that wait on a switch, the ports wait until it has flooded `Resumed`, or for 2 s. That is
-no proof: the resumed packets have left that switch, and could still be passed on a slower route.
+most packets now wait there. For those that wait on a switch, the ports wait until it has flooded `Resumed`, or for 2 s. They could
+still be passed on a faster route, which has [a fix of its own](bug-a-fence-in-a-flip-reorders-a-flow.md).
 
 **Test.** `tests/forwarding/test_order.py`.
 

@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, Deliver, Forward, Hop, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
-from tests.support.graphs import TENANT_MTU_BYTES, VNI, Graph, stateless
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateless
 from tests.support.network import Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
@@ -153,11 +153,8 @@ def test_a_stall_that_is_too_short_to_be_a_failure_reorders_no_flow_in_a_flip():
     assert order_after_a_stall_in_a_flip(1) == [0, 1]
 
 
-@pytest.mark.xfail(
-    reason="A port gives up on old routes after 2 s, or one slow switch would stop it.", strict=True
-)
-def test_nor_does_a_switch_that_is_short_of_a_core_for_longer():
-    assert order_after_a_stall_in_a_flip(3) == [0, 1]
+def test_a_switch_that_is_short_of_a_core_for_longer_does_not_stop_the_port():
+    assert order_after_a_stall_in_a_flip(3) == [1, 0]
 
 
 def test_a_hop_that_is_recalled_in_the_turn_in_which_it_finds_its_links_dead_is_sent_none():
@@ -181,8 +178,13 @@ def without_backups(generation: int, leaf: str, host: str) -> Graph:
     return graph
 
 
-@pytest.mark.xfail(reason="Old routes close although a switch has buffered packets for them.", strict=True)
-def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow():
+def ticks(scene, count):
+    for _ in range(count):
+        scene.tick_all()
+
+
+@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
+def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow(is_fenced_from_behind_first):
     scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
     scene.prepare(second)
     scene.paused.add("b")
@@ -191,14 +193,53 @@ def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow():
     scene.run()
     scene.send("west", VNI, frame(0, 1))
     scene.run()
-    for neighbour in scene.fabric.neighbours["b"]:
+    ticks(scene, 18)
+    for neighbour in sorted(scene.fabric.neighbours["b"], reverse=is_fenced_from_behind_first):
         scene.cut("b", neighbour)
-    scene.tick_all()
+        scene.run()
+    ticks(scene, 30)
     third = without_backups(3, "c", "d")
-    third.add("a", Resume(1, 0, 0), {0: (third.add("d", Run(0, 1), {2: (Hop("east", 0),)}),)})
+    run = third.add("d", Run(0, 1, rank=(1, 0)), {2: (third.add("east", Deliver(2, rank=(1, 0))),)})
+    third.add("a", Resume(1, 0, 0), {0: (run,)})
     routes = {name: replace(share, resumers=frozenset("a")) for name, share in third.routes().items()}
     scene.prepare(routes)
     scene.flip(routes)
-    for _ in range(4):
-        scene.tick_all()
+    ticks(scene, 4)
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
+
+
+def test_a_racks_only_uplink_that_is_fenced_in_a_flip_reorders_no_flow():
+    scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
+    scene.prepare(second)
+    scene.paused.add("a")
+    scene.send("west", VNI, frame(0, 0))
+    scene.commit("west", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 18)
+    for neighbour in scene.fabric.neighbours["a"]:
+        scene.cut("a", neighbour)
+    ticks(scene, 4)
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+
+
+def test_resumed_packets_are_not_passed_on_a_faster_route():
+    """They have left a, and are held up at c on their way to the owner."""
+    scene, graph = Scene(without_backups(1, "a", "b").routes()), Graph(2, registers=(COUNT,))
+    scene.cut("a", "b")
+    scene.send("west", VNI, frame(0, 0))
+    scene.run()
+    late = graph.add("d", Run(0, 1, rank=(1, 0)), {2: (graph.add("east", Deliver(2, rank=(1, 0))),)})
+    graph.add("a", Resume(1, 0, 0), {0: (graph.add("c", Forward(), {0: (late,)}),)})
+    run = graph.add("d", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
+    routes = {name: replace(share, resumers=frozenset("a")) for name, share in graph.routes().items()}
+    scene.prepare(routes)
+    scene.commit("a", "tenant", (1, 2))
+    while links := [link for link in scene.busy_links() if link != ("c", "d")]:
+        scene.step(*links[0])
+    scene.send("west", VNI, frame(0, 1))
+    while links := [link for link in scene.busy_links() if link != ("c", "d")]:
+        scene.step(*links[0])
+    scene.run()
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+    assert scene.counts_are_exact()

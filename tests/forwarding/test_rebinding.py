@@ -156,6 +156,8 @@ def test_links_that_flap_through_a_flip_mix_nothing_and_account_for_every_packet
             scene.flip(second)
         retry(scene, steps=scene.rng.randrange(12))
     retry(scene)
+    while any(node.needs_tick for node in scene.nodes.values()):
+        scene.tick_all()  # The port holds its packets for those that the old routes have left on a switch.
     assert not scene.counts(NO_DEPLOYMENT)
     assert len({packet.number for _, packet in scene.delivered}) == len(scene.delivered)
     assert all(p.phase is Phase.CLOSED or p.buffered for p in scene.progress(1).values())

@@ -72,6 +72,7 @@ class Runner:
 class Promises:
     def __init__(self) -> None:
         self.packets: list[Packet] = []
+        self.arrivals: list[Packet] = []
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
@@ -120,6 +121,7 @@ class Promises:
         packet = self._packet(frame)
         expect(not packet.delivered, ONE_VERSION, f"{packet} was delivered twice")
         packet.delivered = True
+        self.arrivals.append(packet)
         allowed = [
             b for version, b in self.stored[packet.deployment].items() if version >= packet.oldest_allowed
         ]

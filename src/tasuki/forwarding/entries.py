@@ -30,6 +30,13 @@ class Register:
         return "+" in self.id.rpartition(".")[2]
 
 
+Rank = tuple[int, ...]
+"""Where packets that a switch had buffered belong among the others. It is empty for all other packets.
+
+It starts with the generation that they entered, and rises with the places of buffering that lay ahead of them.
+"""
+
+
 # Entries are msgspec structs because there are very many, and their union crosses the wire.
 class Hop(msgspec.Struct, frozen=True, array_like=True):
     """An entry on a neighbour, by its index among that node's entries of the same generation."""
@@ -63,12 +70,14 @@ class Run(_Action, frozen=True):
     in_port: int = 0
     standby: bool = False
     earlier_passes: int = 0
+    rank: Rank = ()
 
 
 class Deliver(_Action, frozen=True):
     """On an endpoint: hands the packet to a port's host."""
 
     port: int
+    rank: Rank = ()
 
 
 class Resume(_Action, frozen=True):

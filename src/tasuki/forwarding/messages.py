@@ -80,6 +80,19 @@ class Resumed(_Message, frozen=True):
     switch: str
 
 
+class Stuck(_Message, frozen=True):
+    """Packets of a generation are stuck on a switch, or are so no longer. It is flooded, as a `Commit` is.
+
+    A switch's word with a higher `serial` replaces the one before.
+    """
+
+    deployment: str
+    generation: int
+    switch: str
+    serial: int
+    stands: bool
+
+
 class Commit(_Message, frozen=True):
     """`invited` are the endpoints that the newest of these generations was committed without."""
 
@@ -164,4 +177,4 @@ GenerationMessage = (
     | Repeat
     | Repeated
 )
-Message = GenerationMessage | Commit | Ping | Pong
+Message = GenerationMessage | Commit | Stuck | Ping | Pong

@@ -18,6 +18,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Hop, Ingress, Phase, Resume, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
@@ -162,12 +164,41 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             groups += _groups_without_route(situation, generation)
             groups += _still_filling(situation, generation)
         begun = state.release(generation.release)
-        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
+        places = _not_resumed(situation, generation, dict.fromkeys(groups))
+        depths = _Depths(generation, places)
+        for group in places:
             goal = _goal(generation, group)
+            action = generation.routing.entries[group.node][group.entry].action
+            if group.node in situation.fabric.switches and not isinstance(action, Resume):
+                goal = replace(goal, rank=(*goal.rank, generation.number, depths.of(group)))
             can_finish = begun is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
             found.append(PickUp(group.node, resume, goal if can_finish else None))
     return tuple(found)
+
+
+class _Depths:
+    """Counts the places of buffering that lie ahead of one, on any way. Those have the earlier packets."""
+
+    def __init__(self, generation: Generation, places: Iterable[_Group]) -> None:
+        self._entries = generation.routing.entries
+        self._places = set(places)
+        self._known: dict[Hop, int] = {}
+
+    def of(self, group: _Group) -> int:
+        groups = self._entries[group.node][group.entry].groups
+        if group.number == UNRUN:
+            return self._from(Hop(group.node, group.entry))
+        return max(map(self._from, groups[group.number]), default=0)
+
+    def _from(self, at: Hop) -> int:
+        if at not in self._known:
+            depths = [0]
+            for number in self._entries[at.node][at.entry].groups:
+                group = _Group(at.node, at.entry, number)
+                depths.append(self.of(group) + (group in self._places))
+            self._known[at] = max(depths)
+        return self._known[at]
 
 
 def _goal(generation: Generation, group: _Group) -> Run | Deliver:
@@ -181,7 +212,7 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver:
     while True:
         entry = entries[hop.node][hop.entry]
         if isinstance(entry.action, Run):
-            return Run(entry.action.segment, entry.action.in_port, earlier_passes=entry.action.earlier_passes)
+            return replace(entry.action, standby=False)
         if isinstance(entry.action, Deliver):
             return entry.action
         hop = entry.groups[0][0]
@@ -246,12 +277,12 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
                 match entry.action:
                     case Ingress(port=port):
                         yield Wait(node, index, group, Run(0, port))
-                    case Run(earlier_passes=earlier) if group == PASS_PORT:
-                        yield Wait(node, index, group, Run(0, PASS_PORT, earlier_passes=earlier + 1))
-                    case Run(segment=segment) if segment == last_segment:
-                        yield Wait(node, index, group, Deliver(group))
-                    case Run(segment=segment, earlier_passes=earlier):
-                        yield Wait(node, index, group, Run(segment + 1, earlier_passes=earlier))
+                    case Run(earlier_passes=earlier, rank=rank) if group == PASS_PORT:
+                        yield Wait(node, index, group, Run(0, PASS_PORT, False, earlier + 1, rank))
+                    case Run(segment=segment, rank=rank) if segment == last_segment:
+                        yield Wait(node, index, group, Deliver(group, rank))
+                    case Run(segment=segment, earlier_passes=earlier, rank=rank):
+                        yield Wait(node, index, group, Run(segment + 1, earlier_passes=earlier, rank=rank))
                     case Resume() as resume if goal := goals[node, resume]:
                         yield Wait(node, index, group, goal)
 

@@ -6,11 +6,12 @@ from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Forward, Impo
 from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
+from tasuki.forwarding.machine.stragglers import Stragglers
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Close, Confirm, Refuse, Resumed, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
-# A stall on the old routes ends, or is fenced as a failure, within half of that.
+# A stall on the old routes ends, or is fenced as a failure, within half of that. A repair then gets as long.
 ORDER_WAIT_TICKS = 40
 # How many its ports wait for the packets that its switches resume, which may be a full buffer.
 RESUME_WAIT_TICKS = 40
@@ -34,6 +35,7 @@ class Closing:
         self.resume_wait_ticks: dict[Vertex, int] = {}
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.with_broken_streams: set[Generation] = set()
+        self.stragglers = Stragglers(traffic)
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
@@ -52,10 +54,13 @@ class Closing:
             elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
                 vertex.vni = end.vertex.vni
-            elif vertex.vni is not None and generation.routes.resumers:
+            elif vertex.vni is not None and (generation.routes.resumers or self._may_pass_a_queue(vertex)):
                 self.resume_wait_ticks[vertex] = RESUME_WAIT_TICKS
                 self._traffic.back_up(vertex)
-            if isinstance(action, Run):
+            elif vertex.is_owner and self._has_a_senior_run(vertex):
+                self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
+        for vertex in generation.vertices:
+            if isinstance(action := vertex.entry.action, Run):
                 vertex.holding = bool(vertex.registers)  # Until it is examined, and found to have its cells.
             elif isinstance(action, Deliver):
                 vertex.holding = self._must_wait(vertex)
@@ -75,8 +80,10 @@ class Closing:
             for vertex in vertices:
                 if vertex.is_open:
                     self._move_on(vertex)
+        self.stragglers.review(self.behind_packets)
 
     def tick(self) -> None:
+        self.stragglers.tick(self.behind_packets)
         self.order_wait_ticks = {vertex: left - 1 for vertex, left in self.order_wait_ticks.items() if left}
         self.examine(self.order_wait_ticks)
         self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
@@ -172,15 +179,29 @@ class Closing:
         self.examine(self.order_wait_ticks if is_delivery else self._registers.sharing(vertex))
 
     def _must_wait(self, vertex: Vertex) -> bool:
-        if not isinstance(vertex.entry.action, Deliver):
-            return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
-        generation = vertex.generation
-        return self.order_wait_ticks.get(vertex, 0) > 0 and any(
-            other.entry.action == vertex.entry.action
-            and other.generation.routes.deployment == generation.routes.deployment
-            and other.generation.number < generation.number
-            for other in self._deliveries
+        keeps_order = self.order_wait_ticks.get(vertex, 0) > 0
+        if isinstance(vertex.entry.action, Deliver):
+            return keeps_order and (
+                self.stragglers.are_ahead_of(vertex)
+                or any(_delivers_before(other, vertex) for other in self._deliveries)
+            )
+        if keeps_order and self._has_a_senior_run(vertex):
+            return True
+        return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
+
+    def _has_a_senior_run(self, run: Vertex) -> bool:
+        """Whether resumed packets of this generation have yet to meet a `Run`'s registers before its own."""
+        return any(
+            other.generation is run.generation and other.is_owner and other.seniority < run.seniority
+            for other in self._registers.sharing(run)
+            if not other.closed
         )
+
+    def _allow_for_a_repair(self, closed: Vertex) -> None:
+        """Starts the wait of a port's later packets afresh, if a `Deliver` has closed without stragglers."""
+        for vertex, left in self.order_wait_ticks.items():
+            if left and _delivers_before(closed, vertex) and self.stragglers.are_ahead_of(vertex):
+                self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
 
     def _review_cells(self, vertex: Vertex, run: Run) -> None:
         """Has a `Run` buffer its packets while it lacks its cells, and take them up again once it has them.
@@ -238,12 +259,27 @@ class Closing:
             self._close(vertex)
 
     def _awaits_resumers(self, vertex: Vertex) -> bool:
-        """Whether this is an `Ingress` that still waits for switches to send earlier packets on."""
+        """Whether this is an `Ingress` that still waits for earlier packets to be sent on."""
         generation = vertex.generation
-        is_awaiting = vertex.has_input and not generation.routes.resumers <= generation.resumed
-        if not is_awaiting or self.resume_wait_ticks.get(vertex, 0) <= 0:
-            self.resume_wait_ticks.pop(vertex, None)
-        return vertex in self.resume_wait_ticks
+        may_wait = self.resume_wait_ticks.get(vertex, 0) > 0 and vertex.has_input
+        if may_wait and (generation.routes.resumers - generation.resumed or self._may_pass_a_queue(vertex)):
+            return True
+        self.resume_wait_ticks.pop(vertex, None)
+        return False
+
+    def _may_pass_a_queue(self, entrance: Vertex) -> bool:
+        """Whether an older `Ingress` of its port has packets waiting for its only link, and this has another.
+
+        If that link dies they enter again, and must do so ahead of later ones.
+        """
+        switches = {hop.node for hop in entrance.live_hops()}
+        for neighbour, outbox in self._traffic.waiting.items():
+            for older in self._traffic.vertices.values() if outbox.packet_bytes else ():
+                if older is entrance or older.vni != entrance.vni or not outbox.holds_packets_of(older.tag):
+                    continue
+                if {hop.node for hop in older.live_hops()} == {neighbour} != switches:
+                    return True
+        return False
 
     def review_refusals(self, generation: Generation) -> None:
         """Brings them up to date at once. Otherwise that waits until the entries are examined."""
@@ -349,6 +385,8 @@ class Closing:
             self.with_broken_streams.add(generation)
         self.retire(vertex)
         self._traffic.loop.set_rule(vertex.tag, None)
+        if isinstance(action, Deliver):
+            self._allow_for_a_repair(vertex)
         for hop in vertex.live_hops():
             self._traffic.send(hop.node, Close(generation.number, hop.entry, vertex.whole))
             generation.outbound[hop.node] -= 1
@@ -364,6 +402,15 @@ class Closing:
                 tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
                 writes = Writes(tag, vertex.generation.number, register, stamp, cells, replace)
                 self._traffic.send(hop.node, writes)
+
+
+def _delivers_before(first: Vertex, second: Vertex) -> bool:
+    """Whether two entries deliver to the same port, and the first has its earlier packets."""
+    ours, theirs = first.entry.action, second.entry.action
+    if not (isinstance(ours, Deliver) and isinstance(theirs, Deliver)) or ours.port != theirs.port:
+        return False
+    is_same_deployment = first.generation.routes.deployment == second.generation.routes.deployment
+    return is_same_deployment and first.seniority < second.seniority
 
 
 def _resumed_group(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> NoRoute | None:

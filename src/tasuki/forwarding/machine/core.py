@@ -44,6 +44,7 @@ from tasuki.forwarding.messages import (
     Repeated,
     Resumed,
     Stamp,
+    Stuck,
     Unbind,
     Writes,
 )
@@ -126,6 +127,7 @@ class NodeMachine:
         generation = self._add(routes)
         self._invite(generation)
         for neighbour in generation.live_neighbours():
+            self._closing.stragglers.repeat(routes.deployment, neighbour)
             self._traffic.send(neighbour, Bind(generation.number))
             if generation.number in self._offered[neighbour]:
                 self._offered[neighbour].remove(generation.number)
@@ -148,6 +150,8 @@ class NodeMachine:
                 self._hang_up(neighbour)
         if generation.admitted and self._name not in self._traffic.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
+        if not self._generations_of(generation.routes.deployment):
+            self._closing.stragglers.keep_only(generation.routes.deployment, ())
         generation.runners.clear()
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
@@ -163,6 +167,7 @@ class NodeMachine:
         if newest <= (max(known.generations) if known else 0):
             return
         commit = self._committed[deployment] = Commit(deployment, generations, invited)
+        self._closing.stragglers.keep_only(deployment, generations)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted({n for generation in held for n in generation.listeners()}):
@@ -268,6 +273,9 @@ class NodeMachine:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
             self.commit(message.deployment, message.generations, message.invited)
+        elif isinstance(message, Stuck):
+            if self._closing.stragglers.hear(message):
+                self._closing.examine(self._closing.order_wait_ticks)
         elif isinstance(message, Ping):
             self._traffic.send(neighbour, Pong())
         elif isinstance(message, Pong):
@@ -439,6 +447,7 @@ class NodeMachine:
         return bool(
             self._closing.order_wait_ticks
             or self._closing.resume_wait_ticks
+            or self._closing.stragglers.needs_tick(self._closing.behind_packets)
             or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.unstamped and self._registers)
         )

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from tasuki.forwarding.entries import (
     TO_STANDBY,
     UNRUN,
+    Deliver,
     Entry,
     Export,
     Hop,
@@ -96,6 +97,12 @@ class Vertex:
         if isinstance(self.entry.action, Ingress):
             return not self.generation.superseded
         return bool(self.sources)
+
+    @property
+    def seniority(self) -> tuple[int, ...]:
+        """Of two entries that one flow's packets reach, the one with the lower gets the earlier packets."""
+        action = self.entry.action
+        return (*(action.rank if isinstance(action, Run | Deliver) else ()), self.generation.number)
 
     @property
     def is_owner(self) -> bool:

@@ -14,7 +14,7 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
+from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Stuck, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, split_origin
 
 NO_DEPLOYMENT = ""
@@ -110,7 +110,7 @@ class Outbox:
 
     def put(self, deployment: str, item: Batch | Message, share: Share = NO_SHARE) -> None:
         """A message stays behind the others of its generation, even once it is not known whose that is."""
-        if not isinstance(item, Batch | Commit | Ping | Pong):
+        if not isinstance(item, Batch | Commit | Stuck | Ping | Pong):
             if deployment == NO_DEPLOYMENT:
                 deployment = self._deployments.get(item.generation, deployment)
             self._deployments[item.generation] = deployment

@@ -138,6 +138,7 @@ class Rebinding:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
         if commit := self._commits.get(generation.routes.deployment):
             self._traffic.send(neighbour, commit)
+        self._closing.stragglers.repeat(generation.routes.deployment, neighbour)
         for segment in sorted(generation.claimed):
             self._traffic.send(neighbour, Claim(generation.number, segment))
         for switch in sorted(generation.resumed):

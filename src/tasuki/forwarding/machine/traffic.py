@@ -14,7 +14,7 @@ from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, has_room
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
 from tasuki.forwarding.machine.strays import Strays
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong
+from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Stuck
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
@@ -152,7 +152,7 @@ class Traffic:
     def send(self, neighbour: str, item: Batch | Message) -> None:
         """Puts a message or a piece in its deployment's queue for a neighbour."""
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]
-        if isinstance(item, Commit):
+        if isinstance(item, Commit | Stuck):
             outbox.put(item.deployment, item)
             return
         if isinstance(item, Batch):
@@ -335,7 +335,7 @@ class Traffic:
         self.open(entrance)
         turn_bytes = 0
         while places and turn_bytes < TURN_BYTES:
-            oldest = min(places, key=self.buffer.oldest_lot)
+            oldest = min(places, key=lambda place: (place.vertex is entrance, self.buffer.oldest_lot(place)))
             batch = self.buffer.take(oldest)
             turn_bytes += batch.frame_bytes
             self._enter_again(oldest.vertex, oldest.vertex.vni or 0, [batch])

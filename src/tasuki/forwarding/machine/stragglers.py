@@ -1,0 +1,93 @@
+"""Tells a deployment's ports of packets that are stuck on a switch, so that later ones do not pass them.
+
+A generation closes without such *stragglers*, since the hop that they wait for is dead. So their switch floods
+that it has some, and again when it has none any more. By then the commit of any generation that has resumed
+them has gone ahead on every link, and that one has a `Deliver` of their own for them.
+
+The nodes behind a silent switch give it up at about the time when those before it begin to buffer. So packets
+that only wait for a link are announced too, well before that.
+"""
+
+from collections.abc import Collection, Iterator
+
+from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Stuck
+
+# How many ticks a superseded generation's packets wait for a link, before they count as stuck.
+STUCK_AFTER_TICKS = 3
+
+
+class Stragglers:
+    def __init__(self, traffic: Traffic) -> None:
+        self._traffic = traffic
+        # By deployment, the latest word of each switch on each generation.
+        self._heard: dict[str, dict[tuple[int, str], Stuck]] = {}
+        self._announced: dict[Generation, None] = {}
+        self._serial = 0
+        self._waited_ticks: dict[Generation, int] = {}
+
+    def needs_tick(self, behind_packets: Collection[Vertex]) -> bool:
+        return any(each not in self._announced for each in self._slow_to_close(behind_packets))
+
+    def tick(self, behind_packets: Collection[Vertex]) -> None:
+        waited = self._waited_ticks
+        self._waited_ticks = {each: waited.get(each, 0) + 1 for each in self._slow_to_close(behind_packets)}
+        self.review(behind_packets)
+
+    def _slow_to_close(self, behind_packets: Collection[Vertex]) -> Iterator[Generation]:
+        if self._traffic.node not in self._traffic.endpoints:
+            yield from (vertex.generation for vertex in behind_packets if vertex.generation.superseded)
+
+    def review(self, behind_packets: Collection[Vertex]) -> None:
+        """Announces what has changed on this switch."""
+        if self._traffic.node in self._traffic.endpoints:
+            return
+        stuck = dict.fromkeys(place.vertex.generation for place in self._traffic.buffer.places())
+        for generation in self._slow_to_close(behind_packets):
+            if generation in self._announced or self._waited_ticks.get(generation, 0) >= STUCK_AFTER_TICKS:
+                stuck[generation] = None
+        for generation in [each for each in self._announced if each not in stuck]:
+            del self._announced[generation]
+            self._announce(generation, stands=False)
+        for generation in [each for each in stuck if each not in self._announced]:
+            self._announced[generation] = None
+            self._announce(generation, stands=True)
+
+    def _announce(self, generation: Generation, *, stands: bool) -> None:
+        self._serial += 1
+        deployment, switch = generation.routes.deployment, self._traffic.node
+        self.hear(Stuck(deployment, generation.number, switch, self._serial, stands))
+
+    def hear(self, word: Stuck) -> bool:
+        """Passes it on over the links of all the deployment's generations. Says whether it was news."""
+        held = [g for g in self._traffic.generations.values() if g.routes.deployment == word.deployment]
+        if not held:
+            return False
+        heard = self._heard.setdefault(word.deployment, {})
+        known = heard.get((word.generation, word.switch))
+        if known and known.serial >= word.serial:
+            return False
+        heard[word.generation, word.switch] = word
+        for neighbour in sorted({name for generation in held for name in generation.listeners()}):
+            self._traffic.send(neighbour, word)
+        return True
+
+    def repeat(self, deployment: str, neighbour: str) -> None:
+        """For a neighbour that is new to the deployment's routes, or has been away."""
+        for word in self._heard.get(deployment, {}).values():
+            self._traffic.send(neighbour, word)
+
+    def are_ahead_of(self, delivery: Vertex) -> bool:
+        """Whether a generation that is still here has stragglers, which are older than an entry's packets."""
+        for word in self._heard.get(delivery.generation.routes.deployment, {}).values():
+            is_senior = (word.generation,) < delivery.seniority
+            if word.stands and is_senior and word.generation in self._traffic.generations:
+                return True
+        return False
+
+    def keep_only(self, deployment: str, generations: Collection[int]) -> None:
+        """Forgets what was said of a deployment's other generations."""
+        heard = self._heard.pop(deployment, {})
+        if kept := {key: word for key, word in heard.items() if word.generation in generations}:
+            self._heard[deployment] = kept

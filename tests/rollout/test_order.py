@@ -1,0 +1,45 @@
+"""Packets that have waited on a switch are not passed by later ones of their flow."""
+
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import idle
+
+
+def send(cluster: Scenario, seconds: float) -> None:
+    """One flow, from the first port to the second."""
+    port = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports[0]
+    for _ in range(round(seconds / cluster.tick_s)):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 2))
+        cluster.tick(lambda: None)
+
+
+def on_spines(cluster: Scenario, segments: str, **options) -> None:
+    """Acknowledges a version that is neither on a leaf nor where the last one is."""
+    build, state = cluster.build("a", segments, **options), cluster.leader.state
+    avoid = {name for name in cluster.fabric.switches if "spine" not in name}
+    avoid.update(*(release.switches for release in state.releases.values()))
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(avoid)))
+
+
+def is_in_order(cluster: Scenario, first: int) -> bool:
+    sent = [id(packet) for packet in cluster.promises.packets[first:]]
+    return [id(packet) for packet in cluster.promises.arrivals if id(packet) in sent] == sent
+
+
+def test_a_host_that_is_fenced_as_a_flip_leaves_it_reorders_no_flow():
+    cluster = Scenario(small_clos(spines=4))
+    on_spines(cluster, "x", copies=1)
+    cluster.settle()
+    [[host]] = cluster.leader.state.current("a").hosts
+    on_spines(cluster, "y", copies=1)
+    target = cluster.deployment("a").target
+    cluster.until(lambda: (pending := cluster.leader.state.pending("a")) and pending.release == target)
+    with cluster.stalled():
+        idle(cluster, 0.5)
+        first = len(cluster.promises.packets)
+        cluster.wiring.long_silent.add(host)
+        cluster.wiring.processes[host].paused = True
+        send(cluster, 0.3)
+    send(cluster, 5)
+    idle(cluster, 1)
+    assert cluster.deployment("a").serving == target
+    assert is_in_order(cluster, first)
