@@ -110,17 +110,12 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 - [A slow leader may never finish an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
-- [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
-- [A copy that a drain has just loaded can take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [Another deployment's detour keeps a copy waiting for ever](bug-anothers-detour-keeps-a-copy-waiting.md)
 - [Clearing millions of counters is one step of the leader](bug-clearing-millions-of-counters.md)
-- [Failures that still cost packets, or a true reason](bug-failures-that-still-cost-packets.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
-- [Packet-ins on their way to a controller are lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
-- [The first drop at a cut is counted late](bug-the-first-drop-at-a-cut-is-counted-late.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -128,6 +123,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 Some of these name a part that is still open.
 
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
+- [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
 - [A Write of 117 KB took gigabytes in the leader](bug-a-small-batch-filled-the-leader.md)
 - [A backup cleared the mark of excess](bug-a-backup-cleared-the-mark-of-excess.md)
@@ -136,10 +132,12 @@ Some of these name a part that is still open.
 - [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
 - [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
 - [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
+- [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)
 - [A closed relay kept its stream](bug-a-closed-relay-kept-its-stream.md)
 - [A command made its write twice, and undid a later one](bug-a-late-repeat-made-a-write-twice.md)
 - [A controller kept nodes that it could not reach](bug-a-controller-kept-nodes-that-it-could-not-reach.md)
 - [A copied varbit had no split](bug-a-copied-varbit-had-no-split.md)
+- [A copy that a drain had just loaded could take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
 - [A count was answered OK and not set](bug-a-count-was-not-set-beside-a-failed-insert.md)
 - [A counter was read as 0, and a confirmed reset was undone, while a switch was paused](bug-counter-read-without-silent-copy.md)
 - [A dead owner kept stranded flows dark](bug-a-dead-owner-kept-stranded-flows-dark.md)
@@ -165,7 +163,6 @@ Some of these name a part that is still open.
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
 - [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)
 - [A held version was shown as if it served](bug-a-held-version-was-shown-as-live.md)
-- [A host that is fenced in a flip reorders a flow](bug-a-fence-in-a-flip-reorders-a-flow.md)
 - [A hung worker stopped every decision](bug-a-hung-worker-stopped-the-leader.md)
 - [A jumbo frame overran the log](bug-a-jumbo-frame-overruns-the-log.md)
 - [A kept session did not reach a new clone from egress](bug-a-kept-session-missed-new-clones.md)
@@ -226,6 +223,7 @@ Some of these name a part that is still open.
 - [A replaced, removed or rotated token kept its access](bug-an-ended-token-kept-its-access.md)
 - [A reset was taken for death](bug-a-reset-was-taken-for-death.md)
 - [A restart erased a switch's counters, with no remark](bug-crash-erases-counters.md)
+- [A restarted rack forgot its ports and their senders](bug-a-restarted-rack-forgot-its-ports-and-senders.md)
 - [A restore gave away the room of a way round a dead switch](bug-a-restore-overloads-a-second-detour.md)
 - [A restore granted a drain that a deployment's last copy had blocked](bug-restore-granted-a-blocked-drain.md)
 - [A restore ignored a change of the fabric](bug-restore-during-a-fabric-change.md)
@@ -283,6 +281,7 @@ Some of these name a part that is still open.
 - [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
 - [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
 - [An edit of entries waited 30 s for a spare copy](bug-an-edit-of-entries-waited-for-a-spare.md)
+- [An edit of the controller's headers mangled packet-ins and packet-outs](bug-an-edit-mangled-packet-ins.md)
 - [An edit that kept a register, but no longer used it, erased it](bug-an-unused-register-was-erased.md)
 - [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
 - [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
@@ -320,6 +319,7 @@ Some of these name a part that is still open.
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
+- [Failures that cost packets or an edit, whatever is done](bug-failures-that-still-cost-packets.md)
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
 - [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)
@@ -330,6 +330,7 @@ Some of these name a part that is still open.
 - [Nothing restarted an orchestrator that hung](bug-a-hung-orchestrator-stayed-hung.md)
 - [Old counts were shown as fresh](bug-old-counts-are-shown-as-fresh.md)
 - [Old deletes removed a new version's own rows](bug-old-deletes-removed-new-rows.md)
+- [On a fabric of two models, one ternary table and one counter were refused](bug-a-model-without-tcam-got-a-ternary-table.md)
 - [On full cores, a backlog fed itself](bug-a-backlog-fed-itself-on-full-cores.md)
 - [On one machine, a rotation left etcd's key as it was](bug-rotation-kept-etcds-key.md)
 - [On several machines, the store of a stopped cluster could not be reached](bug-stopped-store-on-several-machines.md)
@@ -349,7 +350,9 @@ Some of these name a part that is still open.
 - [One write to a large group killed the switches that ran it](bug-a-group-write-killed-switches.md)
 - [Others' waves starved a flip, and got its release placed again](bug-waves-starved-a-flip.md)
 - [Over P4Runtime, an entry for a masked key never matched](bug-a-masked-key-never-matched.md)
+- [Packet-ins on their way to a controller were lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
 - [Packet-outs vanished when the leader changed](bug-packet-outs-vanished-with-the-leader.md)
+- [Packets that waited on a switch were passed by later ones](bug-a-fence-in-a-flip-reorders-a-flow.md)
 - [Packets waited on a switch that had no way on, and were lost there](bug-packets-waited-on-a-switch-with-no-way-on.md)
 - [Reading a large register killed both its switches](bug-large-register-kills-switches.md)
 - [Reading or setting many counters silenced the leader](bug-many-counters-silenced-the-leader.md)
@@ -372,11 +375,13 @@ Some of these name a part that is still open.
 - [The counts of deleted rows grew until one read deposed the leader](bug-deleted-rows-counts-deposed-the-leader.md)
 - [The drain of a dead switch never ended if an edit needed it](bug-the-drain-of-a-dead-switch-never-ended.md)
 - [The end of one drain put another's switch back in service](bug-a-granted-switch-was-recalled.md)
+- [The first drop at a cut was counted late](bug-the-first-drop-at-a-cut-is-counted-late.md)
 - [The packets of a row with an empty group took another row](bug-an-empty-group-fell-to-another-row.md)
 - [The page rounded keys and arguments beyond 53 bits](bug-the-page-rounded-wide-values.md)
 - [The plain split timed out sooner](bug-the-plain-split-timed-out-sooner.md)
 - [The rates of rows that were not taken filled a direct meter](bug-rates-of-untaken-rows-filled-a-meter.md)
 - [The register writes of excess starved a link](bug-register-writes-of-excess-starved-a-link.md)
+- [The rest of a repeated P4Runtime call went to a later deployment of the same name](bug-the-rest-of-a-repeat-went-to-a-successor.md)
 - [The status showed an MTU that did not pass](bug-the-status-showed-an-mtu-that-did-not-pass.md)
 - [Through `tasuki connect`, a large batch with one error got no answer](bug-a-relay-dropped-a-large-status.md)
 - [Two Writes left a state that neither order gives](bug-two-writes-left-a-mixed-state.md)

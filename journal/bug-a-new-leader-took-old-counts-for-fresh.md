@@ -7,10 +7,11 @@ with no `stale_counts_s`. `GET /v1/drops` never said that they were old.
 
 **Fix.** A node that this leader has never heard makes its deployments' counts stale from the first answer. Rows of drops have the field too.
 
-**Still open.** The figure is then only a lower bound. The true one needs the time of each node's last report in the store. That was not tried.
+The figure was then still too low: 5 s at first. So a node's tally now says since when it has been silent. One that fell silent while there was no
+leader is dated from the last report of any node that was stored. That errs on the high side, most in a cluster that was idle.
 
-**Test.** The last three of `tests/rollout/test_shown_counts.py`. One is expected to fail.
+**Test.** The last four of `tests/rollout/test_shown_counts.py`.
 
-**Cost.** One more field. For 3.5 s after a change of leader, counts may be marked that are not yet 5 s old.
+**Cost.** One more field in answers, and two in a stored tally. For 3.5 s after a change of leader, counts may be marked that are not yet 5 s old.
 
 **Found by.** A review of the fixes for failures.

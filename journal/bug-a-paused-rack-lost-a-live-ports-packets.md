@@ -10,10 +10,11 @@ never forgot who last had a VNI.
 **Fix.** A version is not live while a silent rack may have one of its VNIs open for another. And a rack forgets a VNI's last user once it has
 run for 2 s with no packet on it.
 
-**Still open.** If the rack falls silent before that, the port is called live and its packets are dropped and counted until the rack has its routes.
-The rack cannot tell whose they are. To mend that, its reports would have to tell the leader what it remembers.
+If the rack fell silent before that, the port was still called live while its packets were dropped. So a rack now reports the last users that it remembers,
+the leader stores them, and the version is not live while that rack is silent.
 
-**Test.** The last four of `tests/rollout/test_late_ports.py`. The last is expected to fail.
+**Test.** The last four of `tests/rollout/test_late_ports.py`. `test_a_rack_that_wakes_gives_a_vnis_new_user_nothing…` had asked for that false `live_version`,
+and now asks only for the flip.
 
 **Cost.** Such an edit's `live_version` waits for the rack. A former user's hosts that were quiet for 2 s, and send again while the rack is silent,
 reach the new deployment, as anyone's would on a VNI that nobody has had. `senders` keeps them out.

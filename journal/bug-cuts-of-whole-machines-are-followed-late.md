@@ -18,4 +18,5 @@ and not for 3, and are counted that much later.
 
 **Found by.** The promise check, and a review of the fixes for failures.
 
-**Still open.** In namespaces, on a busy machine, new routes then took 4.7 s, and the first `no_path` was counted 6.5 s after its packet was sent.
+**What followed.** In namespaces, on a busy machine, new routes then took 4.7 s, and the first `no_path` was counted 6.5 s after its packet was sent.
+That has [a fix of its own](bug-the-first-drop-at-a-cut-is-counted-late.md).

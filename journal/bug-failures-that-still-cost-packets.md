@@ -1,14 +1,18 @@
-# Open: failures that still cost packets, or a true reason
+# Failures that cost packets or an edit, whatever is done
 
-A review of the fixes for failures gave each a test that is expected to fail. All are in `tests/rollout/test_open_failures.py`, but the last.
+A review of the fixes for failures found these. Each follows from the promises themselves, and is among [their limits](../docs/promises.md).
+`tests/rollout/test_unavoidable.py` shows that the packets are counted, and that the edit waits.
 
-| what | why it is open |
-|---|---|
-| The first packets to reach a switch with no way on are lost. | It learns of that from them, and the only way back leads through an endpoint, which forwards nothing. |
-| Half-processed packets are dropped if their switch has missed a flip. | The old segments may be gone. To keep them, every edit would have to wait for every silent switch. |
-| A restarted rack drops the strays of a tenant with `senders`, and any beyond 16 MB. | A stray does not keep its sender's address. Not tried. |
-| A rack and one of its switches without power hold `live_version` back. | No message tells that from a cut, behind which they would still run the old version. |
-| A paused deployment is not rebuilt in the room of the version that waits. | That version was acknowledged, and must be able to finish. Not tried. |
-| A lost stashed clone counts as `program` (`tests/split/test_replication.py`). | It needs a second kind of drop in the splitter, the interpreter and the engine. Not tried. |
+**The first packets to reach a switch with no way on are lost.** A leaf loses all its uplinks. It can learn of that only by a silence, which takes 0.9 s
+from its first packet or probe, and the rack sends to it meanwhile. Those packets can leave it only through the rack, and a rack never carries transit
+traffic. They are kept while a link may heal, and counted otherwise. Heartbeats on every idle link would start the 0.9 s earlier, and not remove it.
+
+**Half-processed packets are dropped if their switch has missed a flip.** Only the version that began a packet may finish it. A switch that is cut off may hold
+such a packet for any time, and the leader cannot know whether it does. So either every edit keeps the old segments loaded, and their room taken, for as
+long as any switch is silent, or the packet is lost. On a full fabric the first stops edits for good behind one dead switch. A packet that waits there had no
+path when it was sent, unless it was on its way as the cut came.
+
+**A rack and one of its switches without power hold `live_version` back.** The leader hears exactly the same from a machine that is cut off. There the rack
+would go on giving packets to the old version, through that switch. To call the new version live would be false in that case, so it cannot be done in either.
 
 **Found by.** A review of the fixes for failures.

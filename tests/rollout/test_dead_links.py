@@ -248,3 +248,17 @@ def test_a_rack_whose_leaves_have_all_lost_their_uplinks_still_reaches_itself():
 )
 def test_a_rack_with_one_leaf_that_has_lost_its_uplinks_still_reaches_itself():
     assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=1))
+
+
+def test_the_first_drop_at_a_cut_is_counted_within_5_s():
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    switches = cluster.fabric.switches
+    pod = switches[cluster.fabric.neighbours[RACKS[0]][0]].domain
+    for link in cluster.fabric.links:
+        if (switches[link.a].domain == pod) != (switches[link.b].domain == pod):
+            cut_links(cluster, link.a, [link.b])
+    cluster.wiring.long_silent.update(switches)
+    send_across(cluster, 20)
+    idle(cluster, 5)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"]

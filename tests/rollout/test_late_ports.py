@@ -152,7 +152,7 @@ def test_a_rack_that_wakes_gives_a_vnis_new_user_nothing_that_may_be_the_last_on
     service = replace(build.chain.service, ports=ports)
     cluster.send_version("b", replace(build, chain=replace(build.chain, service=service)))
     idle(cluster, 5)
-    assert is_live(cluster, "b")
+    assert cluster.deployment("b").serving == cluster.deployment("b").target
     before = packet_counts(cluster.leader.state)["b"]
     send_unchecked(cluster, ports[1], 5)
     rack.paused = False
@@ -222,14 +222,19 @@ def test_a_port_is_not_live_while_a_paused_rack_still_has_its_vni_open_for_anoth
     assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}
 
 
-@pytest.mark.xfail(
-    reason="The leader does not know that the rack still remembers the VNI's last user.", strict=True
-)
-def test_a_port_that_is_live_loses_nothing_at_a_rack_that_paused_just_after_its_vni_was_freed():
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_port_is_not_live_while_a_paused_rack_remembers_its_vnis_last_user(has_new_leader):
     cluster, ports = two_deployments()
     cluster.change(cluster.delete, cluster.leader, "a")
     cluster.settle()
     cluster.wiring.processes[RACKS[2]].paused = True
     idle(cluster, 3)
+    if has_new_leader:
+        cluster.leader = None
+        idle(cluster, 5)
     move_b_to(cluster, ports)
-    assert not is_live(cluster, "b") or counts_of_b_on_waking(cluster, ports[1])["delivered"] == 5
+    assert not is_live(cluster, "b")
+    cluster.wiring.processes[RACKS[2]].paused = False
+    idle(cluster, 5)
+    assert is_live(cluster, "b")
+    assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}

@@ -133,9 +133,27 @@ def test_a_new_leader_says_at_once_that_counts_are_stale_if_it_has_never_heard_t
     assert stale_counts_s(cluster.situation, "b") is None
 
 
-@pytest.mark.xfail(reason="When a node was last heard is not stored.", strict=True)
 def test_a_new_leader_knows_how_stale_counts_are():
-    assert stale_counts_s(new_leader_with_a_rack_long_unheard().situation, "a") >= 19
+    assert 19 <= stale_counts_s(new_leader_with_a_rack_long_unheard().situation, "a") <= 25
+
+
+def test_so_it_does_of_a_rack_that_fell_silent_while_there_was_no_leader():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.out_of_reach.add(RACKS[0])
+    cluster.wait(10)
+    cluster.out_of_reach.clear()
+    cluster.wait(10)
+    cluster.leader, cluster.has_election, began_s = None, False, cluster.now_s
+    cluster.out_of_reach.add(RACKS[0])
+    cluster.wait(20)
+    cluster.has_election = True
+    for _ in range(2):
+        cluster.leader = None
+        cluster.until(lambda: cluster.leader and RACKS[0] in cluster.situation.observed.down)
+        for _ in range(2):
+            assert 0 <= stale_counts_s(cluster.situation, "a") - (cluster.now_s - began_s) <= 3
+            cluster.wait(3)
 
 
 def test_drops_say_that_they_are_stale_as_a_status_does():

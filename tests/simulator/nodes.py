@@ -116,7 +116,7 @@ class Process:
         self.stirred = False
         machine = self.machine
         content = self.revision, bool(self.loading), machine.progress(), machine.counts(), machine.probed()
-        content += (machine.strays(),)
+        content += machine.strays(), machine.former_users()
         if content == self._last_report and not even_if_unchanged:
             return None
         self._last_report, self._sequence = content, self._sequence + 1
@@ -130,6 +130,7 @@ class Process:
             counts=content[3],
             probed=content[4],
             strays=content[5],
+            former_users=content[6],
             once_admitted=self.machine.once_admitted(),
         )
 

@@ -1,6 +1,7 @@
 """A split program makes the same copies and passes as the whole, and their bytes count against the budget."""
 
 import time
+from collections import Counter
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -9,9 +10,10 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.emulator.engine import Segment
+from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding.packets import RELEASED, Event, Exit, PacketLoop, Rule, record
 from tasuki.p4 import Assign, op
 from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits, tables_left_out
 from tasuki.workload import RMT
@@ -149,22 +151,35 @@ def cloning_wide_fields(without=()) -> tuple[p4.Program, p4.Entries]:
     return program, p4.load_entries({"clone_session_entries": [session]}, program)
 
 
+def is_lost(outcome: p4.Outcome) -> bool:
+    return (outcome.port, outcome.frame) == (p4.PASS_PORT, b"")
+
+
 def test_a_clone_whose_cell_was_lost_is_dropped_and_never_gets_another_packets_values():
     switch = p4.Interpreter(*cloning_wide_fields([p4.WHOLE_ENVELOPES]))
     _, first = switch.process_copies(1, frame(a=3))
     switch.state.registers.clear()
-    assert switch.process(p4.PASS_PORT, first.frame).dropped
+    assert is_lost(switch.process(p4.PASS_PORT, first.frame))
     _, second = switch.process_copies(1, frame(a=4))
-    assert switch.process(p4.PASS_PORT, first.frame).dropped
+    assert is_lost(switch.process(p4.PASS_PORT, first.frame))
     assert out_of(switch.process(p4.PASS_PORT, second.frame)) == 8
 
 
-@pytest.mark.xfail(reason="A segment has only one way to drop, which is counted as `program`.", strict=True)
-def test_a_clone_whose_cell_was_lost_does_not_end_as_one_that_its_program_dropped():
-    switch = p4.Interpreter(*cloning_wide_fields([p4.WHOLE_ENVELOPES]))
-    _, clone = switch.process_copies(1, frame(a=3))
-    switch.state.registers.clear()
-    assert not switch.process(p4.PASS_PORT, clone.frame).dropped
+@pytest.mark.parametrize("new_loop", [PacketLoop, NativeLoop])
+@pytest.mark.parametrize("seed", range(4))
+def test_a_clone_whose_cell_was_lost_is_not_counted_as_one_that_its_program_dropped(new_loop, seed):
+    program, entries = cloning_wide_fields([p4.WHOLE_ENVELOPES])
+    _, clone = p4.Interpreter(program, entries).process_copies(1, frame(a=3))
+    parts = loaded(program, split_at_random(program, Random(seed), ALL_PASSES), entries)
+    loop, port, records, counts = new_loop(999), p4.PASS_PORT, record(1, clone.frame), Counter()
+    for part, bank in parts:
+        segment = Segment(part)
+        exits = dict.fromkeys((0, 2, p4.PASS_PORT), Exit(5, 1))
+        loop.set_rule(1, Rule(frozenset([RELEASED]), exits, segment.bind(segment.load_bank(bank)), port))
+        loop.process(RELEASED, records)
+        port, records = 0, b"".join(records for _, records, _ in loop.take())
+        counts.update({event: count for _, event, count in loop.take_counts()})
+    assert (counts[Event.CLONE_LOST], counts[Event.PROGRAM], records) == (1, 0, b"")
 
 
 def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_an_edit():

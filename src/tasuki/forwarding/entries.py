@@ -33,7 +33,7 @@ class Register:
 Rank = tuple[int, ...]
 """Where packets that a switch had buffered belong among the others. It is empty for all other packets.
 
-It starts with the generation that they entered, and rises with the places of buffering that lay ahead of them.
+It starts with the generation that they entered, and rises with the places of buffering ahead of them.
 """
 
 

@@ -125,7 +125,8 @@ class NodeConfig:
     set only once the switch has been proved empty, and is done unless the switch has that number.
     `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
     has `senders`. `invited` has, by generation, the endpoints that get it from their switches instead.
-    Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found.
+    Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found,
+    and a negative one only finds them.
     The cells of `kept_registers` stay even if no route names them.
     """
 
@@ -223,3 +224,5 @@ class NodeReport:
     counting: tuple[str, ...] = ()
     strays: Mapping[int, int] = field(default_factory=dict)
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
+    former_users: Mapping[int, str] = field(default_factory=dict)
+    """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""

@@ -123,9 +123,10 @@ class Event(enum.IntEnum):
     OVER_DEMAND = 10
     TOO_LATE = 11
     TOO_MANY_PASSES = 12
-    REPLICATED = 13
-    RUN_US = 14
-    ARRIVED = 15
+    CLONE_LOST = 13
+    REPLICATED = 14
+    RUN_US = 15
+    ARRIVED = 16
     DEPARTED = ARRIVED + EXCESS
 
 
@@ -511,6 +512,8 @@ class PacketLoop:
         self._sample(tag, SAMPLE_DROP if port is None else port, packet.frame)
         if port is None:
             self._counts[tag, Event.PROGRAM] += 1
+        elif port == PASS_PORT and not packet.frame:
+            self._counts[tag, Event.CLONE_LOST] += 1
         elif port not in rule.exits:
             self._counts[tag, Event.TOO_MANY_PASSES if port == PASS_PORT else Event.NO_SUCH_PORT] += 1
         elif carried_bytes > self._most_carried_bytes:

@@ -67,6 +67,8 @@ class Sampler:
             self.runs.append(SegmentRun(generation, step, action.in_port, _digest(frame), whole))
         elif kind == SAMPLE_DROP:
             self.runs[-1].drop = "program"
+        elif kind == PASS_PORT and not frame:
+            self.runs[-1].drop = "clone_lost"
         elif kind not in entry.groups:
             self.runs[-1].drop = "too_many_passes" if kind == PASS_PORT else "no_such_port"
         else:

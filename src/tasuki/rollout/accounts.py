@@ -63,7 +63,34 @@ def absorb(
         left=tuple(sorted(left)),
         counting=_counting(state, node, tally, report),
         strays=report.strays if report.has_left else {},
+        former_users=report.former_users,
+        heard_s=now_s,
     )
+
+
+def date_silences(situation: Situation, before: State) -> None:
+    """Store since when each node that is out of reach has been so, and forget it once the node is back."""
+    tallies, observed = situation.state.tallies, situation.observed
+    for node in tallies.keys() & observed.down.keys():
+        if tallies[node].silent_since_s is None:
+            tallies[node] = replace(tallies[node], silent_since_s=silent_since_s(situation, node, before))
+    for node in tallies.keys() & (observed.back.keys() - observed.down.keys()):
+        if tallies[node].silent_since_s is not None:
+            tallies[node] = replace(tallies[node], silent_since_s=None)
+
+
+def silent_since_s(situation: Situation, node: str, state: State) -> float:
+    """Say when a node that is out of reach was last heard, or an earlier time if that is not known.
+
+    One that this leader has never heard, and that the last did not miss, fell silent after that one's end.
+    """
+    observed, tally = situation.observed, state.tallies.get(node)
+    missed_s = observed.down[node]
+    if tally and node not in observed.reports:
+        if tally.silent_since_s is not None:
+            return min(tally.silent_since_s, missed_s)
+        missed_s = min(missed_s, max(each.heard_s for each in state.tallies.values()) or missed_s)
+    return missed_s - situation.policy.noticing_silence_s
 
 
 def note_strays(state: State, node: str, report: NodeReport) -> None:
@@ -121,14 +148,18 @@ def with_latest_counts(given: State, observed: Observed) -> State:
 
 
 def have_tallies_moved(before: State, after: State) -> bool:
-    """Say whether any tally differs in more than its sequence. An idle rack reports only to show the time."""
+    """Say whether any tally differs in more than its date. An idle rack reports only to show the time."""
     if before.tallies.keys() != after.tallies.keys():
         return True
     for node, tally in after.tallies.items() if after.tallies.stamp is not before.tallies.stamp else ():
         earlier = before.tallies[node]
-        if tally is not earlier and replace(tally, sequence=earlier.sequence) != earlier:
+        if tally is not earlier and _redated(tally, earlier) != earlier:
             return True
     return False
+
+
+def _redated(tally: Tally, like: Tally) -> Tally:
+    return replace(tally, sequence=like.sequence, heard_s=like.heard_s)
 
 
 def retire_node(state: State, node: str, now_s: float) -> None:

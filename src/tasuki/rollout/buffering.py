@@ -27,7 +27,7 @@ from tasuki.place.network import View
 from tasuki.rollout import custody
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
-from tasuki.rollout.situation import Situation
+from tasuki.rollout.situation import Situation, Sweep
 from tasuki.rollout.state import Generation, Release, Stage, Wait
 from tasuki.rollout.totals import owner_of
 
@@ -439,23 +439,34 @@ class _Outlook:
 
 def sweep(situation: Situation) -> None:
     """Order the sweeps that are due. To be called once this step's repairs have been laid."""
-    state, earlier_s = situation.state, situation.memory.swept_s
-    swept_s: dict[tuple[str, str], float] = {}
-    sweeps: dict[str, dict[str, int]] = defaultdict(dict)
+    state, earlier = situation.state, situation.memory.sweeps
+    latest: dict[tuple[str, str], Sweep] = {}
+    orders: dict[str, dict[str, int]] = defaultdict(dict)
     for (node, deployment), every_s in _sweep_intervals_s(situation).items():
-        swept_s[node, deployment] = earlier_s.get((node, deployment), situation.now_s)
-        is_begun = (node, deployment) in earlier_s and deployment in state.node(node).sweeps
-        is_urgent = every_s < situation.policy.sweep_every_s and not is_begun
-        if is_urgent or situation.now_s >= swept_s[node, deployment] + every_s:
-            swept_s[node, deployment], sweeps[node][deployment] = situation.now_s, state.next_serial()
-        elif (
-            is_begun
-        ):  # An earlier leader's order may never have arrived, and its packets have a path by now.
-            sweeps[node][deployment] = state.node(node).sweeps[deployment]
-    for node in sorted({node for node, _ in (*earlier_s, *swept_s)}):
-        if sweeps[node] != state.node(node).sweeps:
-            situation.update_node(node, sweeps=sweeps[node])
-    situation.memory.swept_s = swept_s
+        latest[node, deployment] = _next_sweep(situation, earlier.get((node, deployment)), every_s)
+        orders[node][deployment] = latest[node, deployment].order
+    for node in sorted({node for node, _ in (*earlier, *latest)}):
+        if orders[node] != state.node(node).sweeps:
+            situation.update_node(node, sweeps=orders[node])
+    situation.memory.sweeps = latest
+
+
+def _next_sweep(situation: Situation, last: Sweep | None, every_s: float) -> Sweep:
+    """Return the sweep that stands after this step.
+
+    The first only finds the packets, and goes out at once. So the time that it takes to learn that they have
+    no path counts towards their wait. It also replaces any order that an earlier leader has left.
+    """
+    policy, now_s = situation.policy, situation.now_s
+    if last is None:
+        return Sweep(-situation.state.next_serial(), now_s, is_first=True)
+    if last.is_first and every_s < policy.sweep_every_s:
+        due_s = max(last.at_s + policy.first_sweep_for_silent_s, now_s + policy.probes_answered_within_s)
+        return Sweep(last.order, due_s - every_s)
+    if now_s < last.at_s + every_s:
+        return last
+    number = situation.state.next_serial()
+    return Sweep(-number if last.is_first else number, now_s)
 
 
 def _sweep_intervals_s(situation: Situation) -> dict[tuple[str, str], float]:

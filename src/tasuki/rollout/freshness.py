@@ -17,6 +17,7 @@ who have agreed to that.
 import math
 from collections.abc import Callable
 
+from tasuki.rollout.accounts import silent_since_s
 from tasuki.rollout.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.situation import Situation
@@ -27,7 +28,7 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
     """Say for how long some of a deployment's counts have been missing, or None if they are within bounds.
 
     A silent node may be counting unheard. A dead one is not, but what it took with it may be unknown.
-    One that this leader has never heard may have been silent for any time, so the answer is then the least.
+    The counts of one that this leader has never heard are never called fresh.
     """
     observed, missing_s, is_undated = situation.observed, deaf_s, False
     for generation in situation.state.generations_of(deployment) if observed.down else ():
@@ -39,8 +40,7 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
         if not (unheard and is_hit(situation, generation) and lost_packets(situation, generation) is None):
             unheard -= observed.dead
         for node in unheard:
-            last_heard_s = observed.down[node] - situation.policy.noticing_silence_s
-            missing_s = max(missing_s, situation.now_s - last_heard_s)
+            missing_s = max(missing_s, situation.now_s - silent_since_s(situation, node, situation.state))
             is_undated |= node not in observed.reports
     if is_undated:
         return max(missing_s, situation.policy.counts_within_s)

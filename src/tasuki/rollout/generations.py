@@ -13,7 +13,7 @@ from tasuki.rollout import accounts, custody, losses
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.routes import is_a_repair, would_abandon_packets
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Stage, State
+from tasuki.rollout.state import Deployment, Generation, Stage, State, Tally
 from tasuki.rollout.totals import owner_of
 
 
@@ -145,9 +145,15 @@ def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool
 
     That one's routes have closed wherever the leader can see, but a rack that is silent has not heard.
     Even if its switches have shut it out, it takes that VNI's packets for the last user, and loses them.
+    So it does for a while after it has heard, unless it sees the new port being installed.
     """
     state = situation.state
     places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
+    for endpoint, vni in places:
+        is_silent = not situation.up(endpoint) and endpoint not in situation.observed.dead
+        former_user = state.tallies.get(endpoint, Tally()).former_users.get(vni)
+        if is_silent and former_user not in (None, current.deployment):
+            return True
     for other in state.generations.values():
         if other.deployment == current.deployment or other.stage is not Stage.CLOSED:
             continue

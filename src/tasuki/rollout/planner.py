@@ -99,6 +99,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
         accounts.absorb(
             situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
         )
+    accounts.date_silences(situation, before)
     losses.date_reports(situation, before, reporters)
     situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:

@@ -46,6 +46,9 @@ class Policy:
     """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
     sweep_for_silent_every_s: float = 1.5
     """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
+    first_sweep_for_silent_s: float = 2.25
+    probes_answered_within_s: float = 0.5
+    """The first of those are dropped this long after they were seen, and after they were found to wait so."""
     wait_for_an_owner_s: float = 1.0
     """A standby that is back from silence waits this long for its owner, who may have later writes."""
     silent_together_s: float = 2.0

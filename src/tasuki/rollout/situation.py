@@ -246,6 +246,15 @@ class Setback:
     may_pass: bool = False
 
 
+@dataclass(frozen=True, slots=True)
+class Sweep:
+    """The number that a node was given, and the time from which the next sweep is due."""
+
+    order: int
+    at_s: float
+    is_first: bool = False
+
+
 @dataclass(slots=True)
 class Memory:
     """What one leader has tried, so that nothing is tried twice against the same facts.
@@ -262,8 +271,8 @@ class Memory:
     """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
     detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
-    swept_s: dict[tuple[str, str], float] = field(default_factory=dict)
-    """By node and deployment, when its buffered packets were last swept, or else first seen."""
+    sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
+    """By node and deployment, the last sweep of its buffered packets."""
     giving_way_since_s: float | None = None
     """Since when drains, loads and flips have been standing back for repairs."""
     taken_in: tuple[Stamp, int] | None = None
@@ -276,11 +285,11 @@ class Memory:
     @contextlib.contextmanager
     def undone_on_failure(self) -> Iterator[None]:
         """Forget what a step has tried, if it fails or is dropped: what came of that is never stored."""
-        drains, routes = dict(self.drains), dict(self.routes)
+        drains, routes, sweeps = dict(self.drains), dict(self.routes), self.sweeps
         try:
             yield
         except BaseException:
-            self.drains, self.routes = drains, routes
+            self.drains, self.routes, self.sweeps = drains, routes, sweeps
             raise
 
 

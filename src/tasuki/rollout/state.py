@@ -383,6 +383,12 @@ class Tally:
     counting: tuple[str, ...] = ()
     strays: Mapping[int, int] = field(default_factory=dict)
     """By VNI, what it kept for unopened ports when it was stopped or left. They are lost if it restarts."""
+    former_users: Mapping[int, str] = field(default_factory=dict)
+    """As in its report."""
+    heard_s: float = 0.0
+    """When a report of it was last taken in. A node with no news sends none."""
+    silent_since_s: float | None = None
+    """When it was last known to be in reach, while it is not. A new leader could not tell that."""
 
 
 @dataclass(frozen=True, slots=True)

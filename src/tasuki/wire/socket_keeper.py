@@ -4,6 +4,9 @@ Hosts cannot be told to wait. So an endpoint that is asked to restart stops read
 with the *socket keeper*, in its machine's supervisor. What hosts send then queues in the kernel. The
 successor asks for the sockets before it binds any, and reads on from where the last one stopped.
 
+One that crashes can leave nothing. So each also posts a note whenever its ports or their senders change, from
+which a successor sets its own sockets up alike, before it has heard from any leader.
+
 Each connection carries a first message, and then the sockets, a few to a message, until it is shut down.
 """
 
@@ -32,6 +35,7 @@ class _Opening(msgspec.Struct, frozen=True):
 
     endpoint: str
     note: bytes = b""
+    has_sockets: bool = True
 
 
 @dataclass(slots=True)
@@ -72,6 +76,12 @@ def leave_sockets(machine: Address, endpoint: str, note: bytes, sockets: Sequenc
         _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note)), list(sockets)).send(connection)
 
 
+def post_note(machine: Address, endpoint: str, note: bytes) -> None:
+    """Give the keeper a note for any successor that finds no sockets. Raises OSError if there is none."""
+    with _connect(machine) as connection:
+        _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note, has_sockets=False))).send(connection)
+
+
 def take_sockets(machine: Address, endpoint: str) -> tuple[bytes, list[socket.socket]]:
     """Return the note and the sockets that an endpoint's last process left. Most often there are none."""
     answer = _Parcel()
@@ -90,6 +100,7 @@ class SocketKeeper:
         self._listener.listen(socket.SOMAXCONN)
         self._arriving: dict[socket.socket, _Parcel] = {}
         self._kept: dict[str, tuple[_Parcel, asyncio.TimerHandle]] = {}
+        self._posted: dict[str, bytes] = {}
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._listener, self._accept)
 
@@ -129,9 +140,14 @@ class SocketKeeper:
 
     def _serve(self, connection: socket.socket, parcel: _Parcel) -> None:
         opening = msgspec.msgpack.decode(parcel.first_message, type=_Opening)
+        if not opening.has_sockets:
+            self._posted[opening.endpoint] = opening.note
+            return
         try:
             if not opening.note and opening.endpoint in self._kept:
                 self._kept[opening.endpoint][0].send(connection)
+            elif not opening.note and opening.endpoint in self._posted:
+                _Parcel(self._posted[opening.endpoint]).send(connection)
         finally:
             self._forget(opening.endpoint)
         if opening.note:

@@ -149,6 +149,25 @@ async def test_what_hosts_send_between_two_processes_of_an_endpoint_waits_for_th
             assert second.sender_rules == rules
 
 
+async def test_the_successor_of_a_crashed_endpoint_knows_its_ports_and_their_senders():
+    addresses = directory_of(square(), one_machine=True).nodes["west"]
+    rules = (SenderRule(((5, 5),), ("127.0.0.2/32",)),)
+    start = partial(asyncio.to_thread, Intake, addresses.vxlan, addresses.process_probe, "west")
+    with contextlib.closing(SocketKeeper(addresses.process_probe)):
+        with contextlib.closing(await start()) as first:
+            first.steer({5: "guarded", 6: "open"})
+            first.restrict_senders(rules)
+        with contextlib.closing(await start()) as second, connected_socket(str(addresses.vxlan)) as host:
+            assert second.sender_rules == rules
+            host.send(datagram(5, b"forbidden"))
+            assert select.select(second.sockets, [], [], PATIENCE_S)[0][0].recv(64) == b""
+            for sock in second.sockets:
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+            for _ in range(100):
+                host.send(datagram(6, bytes(1000)))
+            assert {each[:2] for each in second.overflows()} == {("open", "endpoint_overload")}
+
+
 async def test_an_endpoint_that_has_left_reads_no_more(start_rig):
     rig = await start_rig()
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))

@@ -96,7 +96,7 @@ def copies_of(
 ) -> Iterator[Passes]:
     """Yield a packet's copies in the order in which a switch makes them. Most packets are their only one."""
     for outcome in interpreter.process_copies(port, frame, now_us=now_us, trace=True):
-        if outcome.port == p4.PASS_PORT and max_passes > 1:
+        if outcome.port == p4.PASS_PORT and outcome.frame and max_passes > 1:
             for later in copies_of(interpreter, p4.PASS_PORT, outcome.frame, max_passes - 1, now_us):
                 yield outcome, *later
         else:

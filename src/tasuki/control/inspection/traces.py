@@ -225,6 +225,8 @@ class _Walker:
         entry = self._snapshot.generation.routing.entries[at.node][at.entry]
         if group is None:
             yield self._ending(hops, "program")
+        elif group == p4.PASS_PORT and not frame:
+            yield self._ending(hops, "clone_lost")
         elif group == p4.PASS_PORT and group not in entry.groups:
             yield self._ending(hops, "too_many_passes")
         elif group not in entry.groups:

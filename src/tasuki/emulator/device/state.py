@@ -142,6 +142,7 @@ class Device:
             probed=self.node.probed(),
             has_left=self.node.has_left,
             strays=self.node.strays(),
+            former_users=self.node.former_users(),
         )
 
     def _progress(self) -> dict[int, Progress]:

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+from collections.abc import Callable
 
 from tasuki.addresses import host_and_port
 from tasuki.emulator.engine import _native
@@ -13,10 +14,17 @@ _SO_RCVBUFFORCE, _SO_MEMINFO, _UDP_GRO = 33, 55, 104
 _MEMINFO = struct.Struct("32xI")
 
 
-def listening_socket(host: str, port: int, *, trains: bool = True, shared: bool = False) -> socket.socket:
+def listening_socket(
+    host: str,
+    port: int,
+    *,
+    trains: bool = True,
+    shared: bool = False,
+    guard: Callable[[socket.socket], None] | None = None,
+) -> socket.socket:
     """With as large a buffer as this user may have. Read it with `receive_datagrams`, which undoes trains.
 
-    Several that are `shared` can have one address.
+    Several that are `shared` can have one address. `guard` is given it before anything can arrive.
     """
     sock = socket.socket(
         socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
@@ -27,6 +35,8 @@ def listening_socket(host: str, port: int, *, trains: bool = True, shared: bool 
     with contextlib.suppress(OSError):
         sock.setsockopt(socket.IPPROTO_UDP, _UDP_GRO, trains)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, shared)
+    if guard:
+        guard(sock)
     sock.bind((host, port))
     return sock
 

@@ -308,6 +308,9 @@ class Node:
     def strays(self) -> dict[int, int]:
         return self._machine.strays()
 
+    def former_users(self) -> dict[int, str]:
+        return self._machine.former_users()
+
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return self._machine.once_admitted()
 

@@ -15,6 +15,7 @@ import struct
 import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -35,7 +36,7 @@ from tasuki.emulator.node.senders import (
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
 from tasuki.wire.directory import Address
-from tasuki.wire.socket_keeper import KEPT_FOR_S, leave_sockets, take_sockets
+from tasuki.wire.socket_keeper import KEPT_FOR_S, leave_sockets, post_note, take_sockets
 from tasuki.wire.trains import (
     SMALLEST_BUFFER_BYTES,
     SO_ATTACH_REUSEPORT_CBPF,
@@ -106,13 +107,35 @@ class Intake:
 
     def _inherit(self, note: bytes, sockets: list[socket.socket]) -> None:
         """Take over a predecessor's sockets. Each port keeps its own, so that its datagrams stay in order."""
-        if not sockets:
+        if not note:
             return
         bequest = msgspec.msgpack.decode(note, type=_Bequest)
-        self._queues = [_Queue(sock, *fields) for sock, fields in zip(sockets, bequest.queues, strict=True)]
         self._sender_rules = bequest.sender_rules
+        if sockets:
+            self._queues = [_Queue(sock, *each) for sock, each in zip(sockets, bequest.queues, strict=True)]
+        else:
+            self._copy_queues(bequest)
         self._inherited = {queue.vni: queue.deployment for queue in self._queues if queue.vni is not None}
         self._deployments = self._inherited
+
+    def _copy_queues(self, bequest: _Bequest) -> None:
+        """Give each port of a predecessor that has crashed a socket, so that its drops have an owner."""
+        self._add_queue(takes_trains=False)
+        with contextlib.suppress(OSError):
+            self._attach_program()  # Or the kernel would spread datagrams over the sockets that follow.
+        for takes_trains, vni, deployment, _ in bequest.queues:
+            if vni is not None and not takes_trains:
+                queue = self._add_queue(takes_trains=False)
+                queue.vni, queue.deployment = vni, deployment
+
+    def _note(self) -> bytes:
+        queues = [(each.takes_trains, each.vni, each.deployment, each.overflowed) for each in self._queues]
+        return msgspec.msgpack.encode(_Bequest(queues, self._sender_rules))
+
+    def _post_note(self) -> None:
+        if self._machine and self._name:
+            with contextlib.suppress(OSError):
+                post_note(self._machine, self._name, self._note())
 
     def stop_trains(self) -> list[socket.socket]:
         """Returns the sockets that took trains, to be emptied."""
@@ -121,11 +144,9 @@ class Intake:
 
     def bequeath(self) -> None:
         """Leaves the sockets to the next process, if a keeper takes them. Read `overflows` first."""
-        queues = [(each.takes_trains, each.vni, each.deployment, each.overflowed) for each in self._queues]
-        note = msgspec.msgpack.encode(_Bequest(queues, self._sender_rules))
         if self._machine:
             with contextlib.suppress(OSError):
-                leave_sockets(self._machine, self._name, note, self.sockets)
+                leave_sockets(self._machine, self._name, self._note(), self.sockets)
 
     def close(self) -> None:
         if self._guarded:
@@ -173,6 +194,7 @@ class Intake:
         for vni in unsteered[: self._most_ports - len(steered)]:
             self._assign_queue(vni, takes_trains=False)
         self._stop_trains()
+        self._post_note()
 
     def follow_rates(self, pps_by_vni: Mapping[int, float]) -> list[socket.socket]:
         """Chooses the ports that take trains. Returns the sockets that they have just left, to be emptied."""
@@ -204,6 +226,7 @@ class Intake:
         except OSError as error:
             raise InputError(f"This kernel does not take the rules for senders: {error}.") from error
         self._sender_rules = rules
+        self._post_note()
         if not self._may_take_trains():
             self._stop_trains()
         elif self._most_ports:
@@ -262,10 +285,10 @@ class Intake:
         return queue
 
     def _add_queue(self, *, takes_trains: bool) -> _Queue:
-        sock = listening_socket(self._address.host, self._address.port, trains=takes_trains, shared=True)
+        guard = partial(filter_senders, rules=self._sender_rules) if self._sender_rules else None
+        host, port = self._address.host, self._address.port
+        sock = listening_socket(host, port, trains=takes_trains, shared=True, guard=guard)
         sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
-        if self._sender_rules:
-            filter_senders(sock, self._sender_rules)
         self._queues.append(_Queue(sock, takes_trains))
         return self._queues[-1]
 

@@ -96,12 +96,15 @@ class PacketBuffer:
     def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
         """Gives up those of a deployment's packets that its last sweep found here already.
 
-        So an order that is late cannot cost a packet that came after a path had returned.
+        So an order that is late cannot cost a packet that came after a path had returned. One with a negative
+        number only finds them.
         """
         last = self._sweeps.get(deployment, _Sweep())
-        if number <= last.number:
+        if abs(number) <= last.number:
             return
-        self._sweeps[deployment] = _Sweep(number, self._newest_lot)
+        self._sweeps[deployment] = _Sweep(abs(number), self._newest_lot)
+        if number < 0:
+            return
         for end, lots in list(self._lots.items()):
             is_swept = end.vertex.generation.routes.deployment == deployment
             while is_swept and lots and lots[0].number <= last.newest_lot:

@@ -333,7 +333,9 @@ class NodeMachine:
             self._hand_overs.ask_again(generation)
         self._probes.ping()
         if self._traffic.strays.are_ageing:
+            former_users = self.former_users()
             self._traffic.age_strays()
+            self._closing.changed |= self.former_users() != former_users
         self._awaited, self._needs_retry = None, False
 
     def tick(self) -> None:
@@ -481,6 +483,9 @@ class NodeMachine:
 
     def strays(self) -> dict[int, int]:
         return self._traffic.strays.uncounted()
+
+    def former_users(self) -> dict[int, str]:
+        return self._traffic.former_users()
 
     @property
     def stray_arrivals(self) -> int:

@@ -1,7 +1,7 @@
 """Tells a deployment's ports of packets that are stuck on a switch, so that later ones do not pass them.
 
-A generation closes without such *stragglers*, since the hop that they wait for is dead. So their switch floods
-that it has some, and again when it has none any more. By then the commit of any generation that has resumed
+A generation closes without such *stragglers*, since the hop that they wait for is dead. So their switch
+floods that it has some, and again when it has none. By then the commit of any generation that has resumed
 them has gone ahead on every link, and that one has a `Deliver` of their own for them.
 
 The nodes behind a silent switch give it up at about the time when those before it begin to buffer. So packets

@@ -62,6 +62,9 @@ class Strays:
         if len(self._last_users) > _MOST_REMEMBERED_VNIS:
             del self._last_users[next(iter(self._last_users))]
 
+    def last_users(self) -> dict[int, str]:
+        return {vni: deployment for vni, (deployment, _) in self._last_users.items()}
+
     def start_afresh(self, vni: int) -> int:
         """Gives up all that came before a port that is about to open. Says how many packets that was."""
         self._last_users.pop(vni, None)

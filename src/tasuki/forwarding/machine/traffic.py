@@ -389,6 +389,16 @@ class Traffic:
         self.uncounted = True
         self.sort_output()
 
+    def former_users(self) -> dict[int, str]:
+        """Returns whose each VNI was that has no open port, for as long as that is remembered."""
+        users = self.strays.last_users()
+        for vni, entrance in self._entrances.items():
+            if isinstance(vni, int) and entrance.has_input:
+                users.pop(vni, None)
+            elif isinstance(vni, int):
+                users[vni] = entrance.generation.routes.deployment
+        return users
+
     def age_strays(self) -> None:
         self.sort_output()
         for deployment, packets in self.strays.age():

@@ -117,7 +117,7 @@ class Interpreter:
         """Follow every copy to its end. One that would need more passes is left at `PASS_PORT`."""
         outcomes = []
         for outcome in self.process_copies(port, frame, now_us=now_us):
-            if outcome.port == PASS_PORT and max_passes > 1:
+            if outcome.port == PASS_PORT and outcome.frame and max_passes > 1:
                 outcomes += self.process_passes(PASS_PORT, outcome.frame, max_passes - 1, now_us=now_us)
             else:
                 outcomes.append(outcome)

@@ -94,6 +94,10 @@ class Envelopes:
             body += [Assign(Field(listing, name), Field(_LENGTHS, name)) for name in self.lengths]
         return body
 
+    def mark(self, way: Way) -> Statement:
+        """Send the packet to `PASS_PORT`, with nothing in its envelope."""
+        return SetValid(f"{OUTGOING_ENVELOPE}{self.ways.index(way)}")
+
     def incoming(self, way: Way) -> str:
         """Return the header that is valid in a packet which has come by this way."""
         return f"{INCOMING_ENVELOPE}{self.ways.index(way)}"

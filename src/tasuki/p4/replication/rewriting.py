@@ -320,7 +320,7 @@ class _Rewriter:
         start = editor.embed(self._program.egress, self._replace_statement, _LEFT_EGRESS, ending)
         if self._stash:
             restored = _restoring(editor, self._stash.fetched(), start)
-            checked = editor.branch(self._stash.is_intact(), restored, editor.do([Drop()], None))
+            checked = editor.branch(self._stash.is_intact(), restored, self._give_up_clone(editor))
             start = editor.branch(_is(Instance.EGRESS_CLONE), editor.do(self._stash.fetch(), checked), start)
         if self._clones_measure_themselves:
             is_clone = op("or", _is(Instance.INGRESS_CLONE), _is(Instance.EGRESS_CLONE))
@@ -331,6 +331,11 @@ class _Rewriter:
         if self._resubmissions:
             start = editor.branch(op("not", _is(Instance.RESUBMITTED)), start, self._pack_resubmitted(editor))
         return editor.finish(start)
+
+    def _give_up_clone(self, editor: PipelineEditor) -> str | None:
+        """Ask for another pass with an empty frame, as no other packet can. A drop would be the program's."""
+        way = self._egress_clone_way(self._egress_clones[0])
+        return editor.do([self._envelopes.mark(way), Truncate(_ZERO)], None)
 
     def _pack_resubmitted(self, editor: PipelineEditor) -> str | None:
         start = None

@@ -5,7 +5,8 @@ of what was put there. A register has one owner, so the clone's next pass comes 
 through a drain or an edit. The price is that owner, and that all of egress must share a switch with it.
 
 A cell can be lost before it is fetched, if the ring is overrun or its owner crashes. The CRC then differs,
-and the clone is dropped, so that it does not run on another packet's values.
+and the clone leaves by `PASS_PORT` with an empty frame, so that it does not run on another packet's values.
+The switch counts that as `clone_lost`.
 """
 
 from collections.abc import Container, Mapping, Sequence

@@ -1,6 +1,6 @@
 """Routes for the packets that are buffered where an earlier generation has no route.
 
-Those that waited on a switch are older than others of their flow that may be on their way already. So they get
+Those that waited on a switch are older than others of their flow that may be on their way. So they get
 entries of their own, all the way to their port, which carry their rank. Those entries close behind them, and
 the others of that port, or of that register, wait for that.
 """

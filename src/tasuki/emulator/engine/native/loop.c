@@ -110,6 +110,8 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, Frame ca
         sample(self, rule, packet.port == NO_PORT ? SAMPLE_DROP : packet.port, packet.frame);
     if (packet.port == NO_PORT)
         count(self, rule, PROGRAM);
+    else if (packet.port == PASS_PORT && !packet.frame.length)
+        count(self, rule, CLONE_LOST);
     else if (!exit)
         count(self, rule, packet.port == PASS_PORT ? TOO_MANY_PASSES : NO_SUCH_PORT);
     else if ((i64)packet.carried_bytes > self->most_carried_bytes)
