@@ -97,6 +97,7 @@ def test_nothing_is_emptied_during_a_drain_or_just_after_a_failure(cluster):
     assert not emptied_by(cluster, "a", "y")
     cluster.change(intent.end_maintenance, "m", "operator")
     cluster.wiring.kill(unused)
+    cluster.until(lambda: unused in cluster.situation.observed.down)
     assert not emptied_by(cluster, "a", "z")
 
 

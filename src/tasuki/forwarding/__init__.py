@@ -1,6 +1,7 @@
 """The forwarding protocol that planners write and nodes follow. See docs/forwarding.md."""
 
 from tasuki.forwarding.entries import (
+    BY_GROUP,
     TO_STANDBY,
     UNRUN,
     Action,
@@ -51,6 +52,7 @@ from tasuki.forwarding.node import (
 from tasuki.forwarding.pages import Page, cell_words, cells_in_a_page
 
 __all__ = [
+    "BY_GROUP",
     "NOT_DROPS",
     "NO_DEPLOYMENT",
     "TICK_S",

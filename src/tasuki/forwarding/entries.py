@@ -5,10 +5,13 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from tasuki.p4 import PASS_PORT
+
 TO_STANDBY = 0xFFFF
 """The next-hop group by which an owner's `Run` passes packets on, unrun, once its standby has taken over."""
 UNRUN = 0xFFFE
 """The group at which a `Run` buffers its packets, unrun, if its registers' cells have not reached it."""
+BY_GROUP = -1
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,9 +126,17 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     endpoint that has yet to join, or if it has no hops and is not among `NodeRoutes.waits`. A port with no
     group drops them as `no_such_port`. `sources` names each neighbour once for each of its entries that can
     send here. `watched` marks the routes of register writes, whose links are probed even when idle.
+    Behind the last segment, `to_port` is the port that it leads to. That segment's `Run` has `BY_GROUP`.
     """
 
     action: Action
     groups: Mapping[int, tuple[Hop, ...]]
     sources: tuple[str, ...]
     watched: bool = False
+    to_port: int | None = None
+
+    def port_of(self, group: int) -> int | None:
+        """Returns the port to which a group's packets are bound, or None if that is not known yet."""
+        if self.to_port != BY_GROUP:
+            return self.to_port
+        return group if group < PASS_PORT else None

@@ -83,6 +83,7 @@ class Resumed(_Message, frozen=True):
 class Stuck(_Message, frozen=True):
     """Packets of a generation are stuck on a switch, or are so no longer. It is flooded, as a `Commit` is.
 
+    `ports` are those to which they are bound, with None for packets that have yet to be given one.
     A switch's word with a higher `serial` replaces the one before.
     """
 
@@ -90,7 +91,7 @@ class Stuck(_Message, frozen=True):
     generation: int
     switch: str
     serial: int
-    stands: bool
+    ports: frozenset[int | None]
 
 
 class Commit(_Message, frozen=True):

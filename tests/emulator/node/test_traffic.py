@@ -79,8 +79,8 @@ async def test_the_standby_has_the_writes_of_every_packet_that_has_left_an_owner
 
 
 @pytest.fixture
-async def frozen_owner(start_rig):
-    """Switch b owns the register, and is frozen for longer than its neighbours trust a quiet link."""
+async def owner_apart(start_rig):
+    """Switch b owns the register, and has a process of its own."""
     fence_s, spawn = 2, multiprocessing.get_context("spawn")
     rig = await start_rig(elsewhere={"b"}, fence_s=fence_s)
     routes, installed = stateful(1, "b", deliver_to=rig.deliver_to), spawn.Event()
@@ -91,13 +91,33 @@ async def frozen_owner(start_rig):
         await rig.flip(routes)
         await rig.traffic(8)
         await until(lambda: len(rig.nodes["d"].cells(COUNT.id).nonzero()) == 8)
-        os.kill(owner.pid, signal.SIGSTOP)
-        await asyncio.sleep(0.6 * fence_s)
         rig.owner_pid, rig.fence_s = owner.pid, fence_s
         yield rig
     finally:
         owner.kill()
         owner.join()
+
+
+@pytest.fixture
+async def frozen_owner(owner_apart):
+    """It is frozen for longer than its neighbours trust a quiet link."""
+    await freeze(owner_apart)
+    return owner_apart
+
+
+async def freeze(rig):
+    os.kill(rig.owner_pid, signal.SIGSTOP)
+    await asyncio.sleep(0.6 * rig.fence_s)
+
+
+async def test_a_standby_that_takes_over_from_an_owner_frozen_between_two_ticks_repeats_no_count(owner_apart):
+    rig = owner_apart
+    await rig.traffic(8)
+    await rig.all_delivered()
+    await freeze(rig)
+    await rig.traffic(40)
+    assert counts_are_exact(await rig.all_delivered())
+    assert rig.progress(1)["d"].took_over == {COUNT.id}
 
 
 async def test_packets_for_a_frozen_owner_are_held_and_then_go_to_the_standby(frozen_owner):

@@ -623,6 +623,7 @@ class NodeMachine:
         for dropped in sharing_tags(self._name, routes, self._generations.values()):
             self.remove(dropped)
         generation = self._add(routes)
+        generation.is_by_invitation = True
         self._invitations.accepted.add(generation.number)
         self._notices.append(Invited(generation.number))
         for port in routes.ports:

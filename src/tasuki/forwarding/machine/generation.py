@@ -226,7 +226,7 @@ class Generation:
         self.unbound = set(self.neighbours)
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
-        self.awake = self.superseded = self.is_doubted = False
+        self.awake = self.superseded = self.is_doubted = self.is_by_invitation = False
         self.balance = 0
         self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()

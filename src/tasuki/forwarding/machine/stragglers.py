@@ -10,6 +10,7 @@ that only wait for a link are announced too, well before that.
 
 from collections.abc import Collection, Iterator
 
+from tasuki.forwarding.entries import Deliver
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Stuck
@@ -23,7 +24,7 @@ class Stragglers:
         self._traffic = traffic
         # By deployment, the latest word of each switch on each generation.
         self._heard: dict[str, dict[tuple[int, str], Stuck]] = {}
-        self._announced: dict[Generation, None] = {}
+        self._announced: dict[Generation, set[int | None]] = {}
         self._serial = 0
         self._waited_ticks: dict[Generation, int] = {}
 
@@ -43,21 +44,21 @@ class Stragglers:
         """Announces what has changed on this switch."""
         if self._traffic.node in self._traffic.endpoints:
             return
-        stuck = dict.fromkeys(place.vertex.generation for place in self._traffic.buffer.places())
-        for generation in self._slow_to_close(behind_packets):
-            if generation in self._announced or self._waited_ticks.get(generation, 0) >= STUCK_AFTER_TICKS:
-                stuck[generation] = None
-        for generation in [each for each in self._announced if each not in stuck]:
-            del self._announced[generation]
-            self._announce(generation, stands=False)
-        for generation in [each for each in stuck if each not in self._announced]:
-            self._announced[generation] = None
-            self._announce(generation, stands=True)
-
-    def _announce(self, generation: Generation, *, stands: bool) -> None:
-        self._serial += 1
-        deployment, switch = generation.routes.deployment, self._traffic.node
-        self.hear(Stuck(deployment, generation.number, switch, self._serial, stands))
+        stuck: dict[Generation, set[int | None]] = {generation: set() for generation in self._announced}
+        for vertex, group in self._traffic.buffer.places():
+            stuck.setdefault(vertex.generation, set()).add(vertex.entry.port_of(group))
+        for vertex in behind_packets:
+            generation = vertex.generation
+            is_overdue = self._waited_ticks.get(generation, 0) >= STUCK_AFTER_TICKS
+            if generation.superseded and (is_overdue or generation in self._announced):
+                stuck.setdefault(generation, set()).update(map(vertex.entry.port_of, vertex.entry.groups))
+        for generation, ports in stuck.items():
+            if ports != self._announced.pop(generation, set()):
+                self._serial += 1
+                deployment, switch = generation.routes.deployment, self._traffic.node
+                self.hear(Stuck(deployment, generation.number, switch, self._serial, frozenset(ports)))
+            if ports:
+                self._announced[generation] = ports
 
     def hear(self, word: Stuck) -> bool:
         """Passes it on over the links of all the deployment's generations. Says whether it was news."""
@@ -79,10 +80,17 @@ class Stragglers:
             self._traffic.send(neighbour, word)
 
     def are_ahead_of(self, delivery: Vertex) -> bool:
-        """Whether a generation that is still here has stragglers, which are older than an entry's packets."""
-        for word in self._heard.get(delivery.generation.routes.deployment, {}).values():
-            is_senior = (word.generation,) < delivery.seniority
-            if word.stands and is_senior and word.generation in self._traffic.generations:
+        """Whether a generation that is still here has stragglers, which are older than an entry's packets.
+
+        An endpoint that was invited waits for none. It is back before any leader knows, who would drop them.
+        """
+        generation, action = delivery.generation, delivery.entry.action
+        if generation.is_by_invitation or not isinstance(action, Deliver):
+            return False
+        for word in self._heard.get(generation.routes.deployment, {}).values():
+            is_held = word.generation in self._traffic.generations
+            is_senior = is_held and (word.generation,) < delivery.seniority
+            if is_senior and not word.ports.isdisjoint((None, action.port)):
                 return True
         return False
 
