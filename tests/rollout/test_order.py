@@ -1,6 +1,9 @@
 """Packets that have waited on a switch are not passed by later ones of their flow."""
 
+import pytest
+
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle
 
 
@@ -42,4 +45,18 @@ def test_a_host_that_is_fenced_as_a_flip_leaves_it_reorders_no_flow():
     send(cluster, 5)
     idle(cluster, 1)
     assert cluster.deployment("a").serving == target
+    assert is_in_order(cluster, first)
+
+
+@pytest.mark.parametrize("pause_s", [1.2, 1.5, 1.8, 2.2, 2.6])
+def test_a_pause_of_the_only_spine_reorders_no_flow(pause_s):
+    cluster = Scenario(fabric("wa9 as9 sb9 be9", "a", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", copies=1, blocks=1, pps=1)
+    first = len(cluster.promises.packets)
+    cluster.wiring.long_silent.add("s")
+    cluster.wiring.processes["s"].paused = True
+    send(cluster, pause_s)
+    cluster.wiring.processes["s"].paused = False
+    send(cluster, 3)
+    idle(cluster, 5)
     assert is_in_order(cluster, first)

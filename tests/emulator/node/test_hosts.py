@@ -267,6 +267,24 @@ async def test_datagrams_that_came_before_their_port_had_a_socket_enter_first(st
     assert numbers == sorted(numbers)
 
 
+async def test_datagrams_that_were_in_a_ports_socket_as_it_went_stay_ahead_of_later_ones(start_rig):
+    rig = await start_rig()
+    west, routes = rig.nodes["west"], stateless(1, deliver_to=rig.deliver_to)
+    west.await_ports(None)
+    west.install(stateless(0)["west"])
+    with rig.stopped("west"):
+        for _ in range(EARLY_DATAGRAMS):
+            rig.send(Packet(0, rig.sent).frame())
+        west.remove(0)
+        rig.send(Packet(0, rig.sent).frame())
+    await until(lambda: not select.select(west._hosts._intake.sockets, [], [], 0)[0])
+    await rig.flip(routes)
+    await until(lambda: _dealt_with(rig) >= rig.sent)
+    await until(lambda: rig.received and not select.select([rig.host], [], [], 0)[0])
+    numbers = [Packet(*struct.unpack_from("!4I", data, 8)).number for data in rig.received]
+    assert numbers == sorted(numbers)
+
+
 def _dealt_with(rig) -> int:
     counts = rig.counts() + rig.counts(NO_DEPLOYMENT)
     return counts.total() - counts["entered"]

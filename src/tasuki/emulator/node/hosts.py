@@ -106,7 +106,8 @@ class Hosts:
             self._grown.keep_only(deployments)
             has_new_ports = not deployments.keys() <= self._deployments.keys()
             self._deployments = deployments
-            self._intake.steer(deployments)
+            for sock in self._intake.steer(deployments):
+                self._datapath.empty_intake(sock.fileno())
             self._await_notices()
             self._watch_intake()
             if has_new_ports:

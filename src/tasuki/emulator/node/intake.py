@@ -178,12 +178,16 @@ class Intake:
         owners = (queue.deployment for queue in self._queues if queue.socket.fileno() == descriptor)
         return next(owners, NO_DEPLOYMENT)
 
-    def steer(self, deployments: Mapping[int, str]) -> None:
-        """`deployments` is by VNI. Read `overflows` first, since a socket may change hands."""
+    def steer(self, deployments: Mapping[int, str]) -> list[socket.socket]:
+        """`deployments` is by VNI. Read `overflows` first, since a socket may change hands.
+
+        Returns the sockets whose port has gone. Empty them in this order, before any other is read.
+        """
         # A predecessor's ports come back one by one, and keep their sockets meanwhile.
         awaited = self._inherited.keys() - deployments if time.monotonic() < self._inherited_until_s else ()
         self._inherited = {vni: self._inherited[vni] for vni in awaited}
         self._deployments = deployments = {**self._inherited, **deployments}
+        left = [queue for queue in self._queues if queue.vni is not None and queue.vni not in deployments]
         for queue in self._queues:
             if queue.vni is not None and queue.vni in deployments:
                 queue.deployment = deployments[queue.vni]
@@ -195,6 +199,7 @@ class Intake:
             self._assign_queue(vni, takes_trains=False)
         self._stop_trains()
         self._post_note()
+        return [queue.socket for queue in sorted(left, key=lambda queue: not queue.takes_trains)]
 
     def follow_rates(self, pps_by_vni: Mapping[int, float]) -> list[socket.socket]:
         """Chooses the ports that take trains. Returns the sockets that they have just left, to be emptied."""

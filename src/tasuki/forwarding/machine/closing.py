@@ -84,7 +84,7 @@ class Closing:
 
     def tick(self) -> None:
         self.stragglers.tick(self.behind_packets)
-        self.order_wait_ticks = {vertex: left - 1 for vertex, left in self.order_wait_ticks.items() if left}
+        self.order_wait_ticks = {vertex: max(left - 1, 0) for vertex, left in self.order_wait_ticks.items()}
         self.examine(self.order_wait_ticks)
         self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
         self.examine(self.resume_wait_ticks)
@@ -181,10 +181,10 @@ class Closing:
     def _must_wait(self, vertex: Vertex) -> bool:
         keeps_order = self.order_wait_ticks.get(vertex, 0) > 0
         if isinstance(vertex.entry.action, Deliver):
-            return keeps_order and (
-                self.stragglers.are_ahead_of(vertex)
-                or any(_delivers_before(other, vertex) for other in self._deliveries)
-            )
+            # Even once its time is up, it lets those go first that have earlier packets at hand.
+            seniors = [other for other in self._deliveries if _delivers_before(other, vertex)]
+            is_first = not seniors and not self.stragglers.are_ahead_of(vertex)
+            return (keeps_order and not is_first) or any(other.held for other in seniors)
         if keeps_order and self._has_a_senior_run(vertex):
             return True
         return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)

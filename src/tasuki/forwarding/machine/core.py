@@ -150,6 +150,7 @@ class NodeMachine:
                 self._hang_up(neighbour)
         if generation.admitted and self._name not in self._traffic.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
+        self._closing.stragglers.note_removed(generation)
         if not self._generations_of(generation.routes.deployment):
             self._closing.stragglers.keep_only(generation.routes.deployment, ())
         generation.runners.clear()

@@ -25,6 +25,7 @@ class Stragglers:
         # By deployment, the latest word of each switch on each generation.
         self._heard: dict[str, dict[tuple[int, str], Stuck]] = {}
         self._announced: dict[Generation, set[int | None]] = {}
+        self._removed: dict[str, set[int]] = {}
         self._serial = 0
         self._waited_ticks: dict[Generation, int] = {}
 
@@ -80,22 +81,28 @@ class Stragglers:
             self._traffic.send(neighbour, word)
 
     def are_ahead_of(self, delivery: Vertex) -> bool:
-        """Whether a generation that is still here has stragglers, which are older than an entry's packets.
+        """Whether some generation has stragglers, which are older than an entry's packets.
 
         An endpoint that was invited waits for none. It is back before any leader knows, who would drop them.
         """
         generation, action = delivery.generation, delivery.entry.action
         if generation.is_by_invitation or not isinstance(action, Deliver):
             return False
+        removed = self._removed.get(generation.routes.deployment, ())
         for word in self._heard.get(generation.routes.deployment, {}).values():
-            is_held = word.generation in self._traffic.generations
-            is_senior = is_held and (word.generation,) < delivery.seniority
+            is_senior = word.generation not in removed and (word.generation,) < delivery.seniority
             if is_senior and not word.ports.isdisjoint((None, action.port)):
                 return True
         return False
+
+    def note_removed(self, generation: Generation) -> None:
+        """What is said of it no longer counts. Its switch may have died before it could take that back."""
+        self._removed.setdefault(generation.routes.deployment, set()).add(generation.number)
 
     def keep_only(self, deployment: str, generations: Collection[int]) -> None:
         """Forgets what was said of a deployment's other generations."""
         heard = self._heard.pop(deployment, {})
         if kept := {key: word for key, word in heard.items() if word.generation in generations}:
             self._heard[deployment] = kept
+        if removed := self._removed.pop(deployment, set()).intersection(generations):
+            self._removed[deployment] = removed
