@@ -242,6 +242,7 @@ Some of these name a part that is still open.
 - [A stall in a flip reordered a flow](bug-a-stall-in-a-flip-reordered-a-flow.md)
 - [A standby replaced a silent owner though no packet could reach it](bug-a-standby-replaced-its-owner-in-vain.md)
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
+- [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
 - [A stopped cluster on etcd could not be restored, verified or backed up](bug-stopped-etcd-cluster.md)
 - [A store member that kept crashing let an old disk vote, and an acknowledged write was lost](bug-crashing-member-let-an-old-disk-vote.md)
@@ -372,6 +373,7 @@ Some of these name a part that is still open.
 - [The ICMP for a grown packet went to another that ended alike](bug-icmp-went-to-a-packet-that-ended-alike.md)
 - [The backup of a lost store replaced the good one](bug-empty-store-replaced-a-backup.md)
 - [The cache of detours made up an excuse](bug-the-cache-of-detours-made-up-an-excuse.md)
+- [The check of paths took an empty copy for a path](bug-the-paths-check-took-an-empty-copy-for-a-path.md)
 - [The counts of deleted rows grew until one read deposed the leader](bug-deleted-rows-counts-deposed-the-leader.md)
 - [The drain of a dead switch never ended if an edit needed it](bug-the-drain-of-a-dead-switch-never-ended.md)
 - [The end of one drain put another's switch back in service](bug-a-granted-switch-was-recalled.md)

@@ -3,6 +3,7 @@
 **How it showed.** A program's only host was paused for 1.5 s as an edit flipped away from it. In each of four turns, 32 to 60 packets of one flow
 came after later ones. It is a gap in [the fix for stalls](bug-a-stall-in-a-flip-reordered-a-flow.md). Resumed packets could also be
 [passed on a faster route](bug-buffered-packets-were-overtaken.md), and so could those of a rack whose only uplink was fenced in a flip.
+A later review saw the same with one pause of the only spine, and in every upgrade, on the way to a rack that restarts: each repair left one more buffer on a switch.
 
 **Cause.** At the fence, the switch before the host buffers what it had queued. The old entries close all the same, which ended the new `Deliver`'s
 hold. The buffered packets followed in the `Resume` of a third generation, mixed with that one's own.

@@ -156,6 +156,19 @@ def test_so_it_does_of_a_rack_that_fell_silent_while_there_was_no_leader():
             cluster.wait(3)
 
 
+def test_counts_are_dated_by_a_racks_last_report_and_not_by_when_it_was_missed():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.wait(1)
+    rack, began_s = cluster.wiring.processes[RACKS[0]], cluster.now_s
+    rack.report = lambda **_: None  # Its stream is dead, and it still answers keepalives.
+    cluster.wait(6)
+    assert stale_counts_s(cluster.situation, "a") >= 6
+    cluster.out_of_reach.add(RACKS[0])
+    cluster.wait(4)
+    assert stale_counts_s(cluster.situation, "a") >= cluster.now_s - began_s
+
+
 def test_drops_say_that_they_are_stale_as_a_status_does():
     cluster = new_leader_with_a_rack_long_unheard()
     rows = drops(cluster.situation, {name: Counter(too_big=1) for name in "ab"}, None)

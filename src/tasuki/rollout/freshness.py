@@ -31,8 +31,13 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
     The counts of one that this leader has never heard are never called fresh.
     """
     observed, missing_s, is_undated = situation.observed, deaf_s, False
-    for generation in situation.state.generations_of(deployment) if observed.down else ():
+    for generation in situation.state.generations_of(deployment):
         if generation.stage is Stage.PENDING:
+            continue
+        for rack in set(situation.endpoints_of(generation)) - generation.invited:
+            if situation.holds(rack, generation):  # Its reports can stop before it is found to be silent.
+                missing_s = max(missing_s, situation.now_s - observed.heard_s[rack])
+        if not observed.down:
             continue
         is_open = generation.stage is Stage.COMMITTED
         counting = {*situation.endpoints_of(generation), *(generation.routing.carrying if is_open else ())}

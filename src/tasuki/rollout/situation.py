@@ -35,6 +35,8 @@ class Observed:
 
     reports: Mapping[str, NodeReport] = field(default_factory=dict)
     """The latest from each node."""
+    heard_s: Mapping[str, float] = field(default_factory=dict)
+    """When that came."""
     down: Mapping[str, float] = field(default_factory=dict)
     """Since when each of these nodes has been out of reach."""
     dead: frozenset[str] = frozenset()
@@ -85,7 +87,7 @@ class Observed:
         known = known_while(self.pipelines, self.pipelines)
         if Observed not in known:
             known[Observed] = {node: _outline_of_report(each.pipeline) for node, each in self.reports.items()}
-        return Observed(known[Observed], self.down, pipelines=self.pipelines)
+        return Observed(known[Observed], down=self.down, pipelines=self.pipelines)
 
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
@@ -104,6 +106,7 @@ class Observer:
     def __init__(self, nodes: Iterable[str]) -> None:
         self._unheard = set(nodes)
         self._reports: dict[str, NodeReport] = {}
+        self._heard_s: dict[str, float] = {}
         self._senders: list[str] = []
         self._forgotten_senders = 0
         self._mishaps = 0
@@ -126,6 +129,7 @@ class Observer:
         if self._snapshot is None:
             self._snapshot = Observed(
                 reports=dict(self._reports),
+                heard_s=dict(self._heard_s),
                 down=dict(self._down),
                 dead=frozenset(self._dead),
                 back=dict(self._back),
@@ -159,7 +163,7 @@ class Observer:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
         else:
-            self._reports[node] = report
+            self._reports[node], self._heard_s[node] = report, now_s
             self._note_sender(node)
             self._dead.discard(node)
             self._latest_revision = max(self._latest_revision, report.revision)
