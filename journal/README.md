@@ -198,6 +198,7 @@ Some of these name a part that is still open.
 - [A pause of a switch that only forwarded erased a register in a flip](bug-broken-hand-over-erases-registers.md)
 - [A paused rack lost a live port's packets, if its VNI had had another user](bug-a-paused-rack-lost-a-live-ports-packets.md)
 - [A paused tenant's route entries were reserved by nobody](bug-a-paused-tenants-entries-were-unreserved.md)
+- [A paused version kept the one that serves from being rebuilt](bug-a-paused-version-kept-the-serving-one-down.md)
 - [A planned stop did not count what a rack kept for a port that had yet to open](bug-stop-loses-strays.md)
 - [A planned stop or a restore forgot what served](bug-stop-forgets-what-served.md)
 - [A planned stop was skipped while the only orchestrator restarted](bug-a-stop-was-skipped-while-the-orchestrator-restarted.md)
@@ -208,6 +209,7 @@ Some of these name a part that is still open.
 - [A rack dropped packets before it knew their port](bug-a-rack-dropped-packets-before-it-knew-their-port.md)
 - [A rack out of reach, and with no path, kept a drain undecided](bug-a-rack-with-no-path-kept-a-drain-undecided.md)
 - [A rack that returned kept losses that were only feared](bug-a-returned-rack-kept-feared-losses.md)
+- [A rack's last report could be lost in an upgrade](bug-a-racks-last-report-could-be-lost.md)
 - [A receipt stored every rejection of its batch](bug-receipts-stored-every-rejection.md)
 - [A refusal left others moved](bug-a-refusal-left-others-moved.md)
 - [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)

@@ -23,8 +23,8 @@ _THREAD_SWITCH_INTERVAL_S = 0.0002
 # A lost gRPC connection is garbage that only a full collection finds, and by default the first of those
 # comes after 85,000 more objects. Python still spaces them out as what is alive grows.
 _COLLECTION_THRESHOLDS = (300, 0, 0)
-# A node that leaves has this long to send its last counts. Whatever it has not reported is taken for lost.
-_LAST_REPORT_S = 0.1
+# A node that leaves waits this long for a controller to read its last counts. Its supervisor waits 3 s.
+_LAST_REPORT_S = 2.0
 
 
 def run_switch(
@@ -93,6 +93,14 @@ async def serving(
             yield device
 
 
+async def leave(device: Device) -> None:
+    """Returns once the process may end. A controller that is late would lose a report with its connection."""
+    await device.node.leave()
+    device.reporter.state_changed()
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(device.reporter.last_was_read.wait(), _LAST_REPORT_S)
+
+
 async def _serve_for_ever(
     name: str,
     fabric: Fabric,
@@ -116,7 +124,5 @@ async def _serve_for_ever(
             told_to_leave = asyncio.Event()
             asyncio.get_running_loop().add_signal_handler(LEAVE_SIGNAL, told_to_leave.set)
             await told_to_leave.wait()
-            await device.node.leave()
-            device.reporter.state_changed()
-            await asyncio.sleep(_LAST_REPORT_S)
+            await leave(device)
             os._exit(0)  # Whatever it did to close in order would only keep its successor waiting.

@@ -566,6 +566,9 @@ def place_job(
                 avoid.add(copy.switch)
     if move and move.afresh:
         previous = None
+    if known and known.paused and move and move.successor:
+        situation = situation.draft()  # The paused release has no traffic, so it pins none of its switches.
+        situation.update_deployment(known, target=known.serving)
     room = occupancy(situation, besides=deployment)
     return PlaceJob(
         chain,

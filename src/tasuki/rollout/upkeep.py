@@ -13,7 +13,7 @@ from statistics import fmean
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room
-from tasuki.rollout import intent, rest
+from tasuki.rollout import intent, rest, trading
 from tasuki.rollout.admission import Admission, Move, Subject, place_move
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker
@@ -160,6 +160,9 @@ class Upkeep:
             against_splits = tuple(reason for reason in deployment.stuck if reason.code == "metadata_budget")
             outcome = Refusal(tuple(dict.fromkeys(outcome.reasons + against_splits)))
 
+        if isinstance(outcome, Refusal) and trading.is_worth_trying(self._now(), deployment, move):
+            outcome = (yield from self._trade_places(deployment, move)) or outcome
+
         latest = self._now().state.deployments.get(deployment.id)
         ahead = _move_ahead_of_target(self._now(), latest) if latest and not move.successor else None
         if isinstance(outcome, Refusal) and ahead:
@@ -168,6 +171,19 @@ class Upkeep:
             )
             return moved if isinstance(moved, State) else outcome
         return outcome
+
+    def _trade_places(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal | None]:
+        """Rebuild the release that serves in the room of the paused one, if that can wait elsewhere."""
+        if (paused := move.successor) is None:
+            return None
+        placement = yield from in_worker(self._now(), partial(trading.find, deployment, move, paused))
+        if placement is None:
+            return None
+        traded = yield from commit(partial(trading.decide, deployment, paused, placement))
+        if isinstance(traded, Refusal):
+            return None
+        move = replace(move, successor=traded.target(traded.deployments[deployment.id]))
+        return (yield from self._rearrange(deployment, move, _WHY_IT_MOVES, Compiled(move.old.build, {})))
 
     def _may_insist_again(self, situation: Situation, name: str, move: Move) -> bool:
         """Say whether room may have come free while it was too soon to search again, and no longer is."""

@@ -1,18 +1,20 @@
 """What a node refuses by itself, however a controller behaves."""
 
+import asyncio
 import contextlib
 from dataclasses import replace
 
 import pytest
 
-from tasuki.emulator import serving
-from tasuki.errors import ConflictError, ForbiddenError, InputError
-from tasuki.forwarding import Pipeline
+from tasuki.emulator import process, serving
+from tasuki.errors import ConflictError, ForbiddenError, InputError, UnavailableError
+from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.wire.p4runtime.client import NodeClient
-from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack
+from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack, unpack
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.control.domain.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
 from tests.support.keyrings import keyring
+from tests.support.waiting import PATIENCE_S
 
 
 @pytest.fixture
@@ -90,3 +92,18 @@ async def test_a_switch_checks_digests_and_skips_what_it_must_not_do_again(direc
         await client.write(Change(boot, 1, add_banks=banks, add_routes=routes, commits={"marker": (1,)}))
         await client.reprogram(loading(boot, 1))
         assert (await client.inventory()).generations == {2}
+
+
+async def test_a_node_that_leaves_waits_until_its_last_report_has_been_read(monkeypatch):
+    monkeypatch.setattr(process, "_LAST_REPORT_S", PATIENCE_S)
+    directory = directory_of(NODES, ())
+    async with serving("s0", FABRIC, directory) as device:
+        async with bidding(directory, 1, 5) as late:
+            leaving, last = asyncio.create_task(process.leave(device)), None
+            await asyncio.sleep(0.3)
+            assert not leaving.done()
+            with contextlib.suppress(UnavailableError):
+                while True:
+                    last = await late.receive()
+            assert unpack(last, NodeReport).has_left
+        await asyncio.wait_for(leaving, PATIENCE_S / 2)

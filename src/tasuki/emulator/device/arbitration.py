@@ -22,6 +22,7 @@ class Client:
     owed_standing: bool = False
     owed_report: bool = False
     owed_echo: bool = False
+    has_last_report: bool = False
     owed_answers: deque[bytes] = field(default_factory=lambda: deque(maxlen=256))
     wake: asyncio.Event = field(default_factory=asyncio.Event)
 

@@ -19,6 +19,7 @@ class Reporter:
     def __init__(self, count_drops: Callable[[], int], is_a_source: Callable[[], bool] = bool) -> None:
         self._is_a_source = is_a_source
         self.listener: Callable[[], None] | None = None
+        self.last_was_read = asyncio.Event()
         self._count_drops = count_drops
         self._drops = 0
         self._timer: asyncio.TimerHandle | None = None

@@ -29,6 +29,7 @@ from tasuki.wire.p4runtime.service import ElectionId
 MOST_STRANGERS = 32
 _ENTITIES_PER_RESPONSE = 500
 _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
+_LEAVING = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.LEAVING_URL))
 
 _Call = Stream[Any, Any]
 
@@ -110,6 +111,8 @@ class P4RuntimeServer:
                 speaking.cancel()
         finally:
             self._arbiter.leave(client)
+            if client.has_last_report:
+                self._device.reporter.last_was_read.set()
 
     def _hear(self, client: Client, request: p4r.StreamMessageRequest) -> None:
         if request.HasField("arbitration"):
@@ -137,8 +140,12 @@ class P4RuntimeServer:
                 await _send(call, p4r.StreamMessageResponse(other=answer))
             if client.owed_report:
                 client.owed_report = client.owed_echo = False
-                report = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(self._device.report()))
-                await _send(call, p4r.StreamMessageResponse(other=report))
+                report = self._device.report()
+                packed = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(report))
+                await _send(call, p4r.StreamMessageResponse(other=packed))
+                if report.has_left:
+                    client.has_last_report = True
+                    await _send(call, _LEAVING)
             if client.owed_echo:
                 client.owed_echo = False
                 await _send(call, _ECHO)

@@ -68,6 +68,8 @@ class NodeClient:
                 raise UnavailableError(f"{self._node} ended its stream.")
         if response.HasField("arbitration"):
             return ElectionId.decode(response.arbitration.election_id)
+        if response.other.type_url == externs.LEAVING_URL:
+            raise UnavailableError(f"{self._node} is about to restart.")
         if response.other.type_url == externs.FEED_URL:
             return EncodedFed(response.other.value)
         return bytes(response.other.value) if response.other.type_url == externs.REPORT_URL else None

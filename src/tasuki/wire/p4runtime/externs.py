@@ -20,6 +20,8 @@ T = TypeVar("T")
 REPORT_URL = "tasuki/report"
 FEED_URL = "tasuki/feed"
 PROBE_URL = "tasuki/probe"
+LEAVING_URL = "tasuki/leaving"
+"""Follows a node's last report. The controller hangs up, and the node then knows that it has been read."""
 
 
 class Extern(enum.IntEnum):
