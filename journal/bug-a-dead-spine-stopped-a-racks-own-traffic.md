@@ -9,12 +9,15 @@ other switches refused every packet, even where those for other racks had no pat
 **Fix.** After 2 s such a refusal turns soft, and the rack heeds it only while another of its hops does not refuse. An idle leaf would never
 notice a silent spine, so the rack sends it `Doubt`, and it probes its links.
 
-**Still open.** If one leaf has lost its uplinks and another has not, all packets still wait for a leader. Only running them tells which stay
-in the rack. To run them loses all the others from the first one on, which is worse, and the backup would overtake what is buffered.
+If one leaf had lost its uplinks and another had not, all packets still waited for a leader. Now a soft refusal says whether the segment has a twin: no registers,
+and a copy on another switch. The rack then takes its backup. That passes the few packets that are stuck on the leaf, but they have met every segment.
 
-**Test.** The two `…still_reaches_itself` in `tests/rollout/test_dead_links.py`. The second is expected to fail.
+**No fix is possible** where the segment has registers, or no other copy. Only running a packet tells whether it stays in the rack. On that leaf, those that do not are
+stuck with it, and are lost unless its links heal. Sent elsewhere, those that do would meet other cells than their flow's, or no copy at all. So all wait, untouched.
 
-**Cost.** One message and one field. A rack's packets to itself wait for 2 s, and for two fences if the spines are only silent. After that, packets for
+**Test.** The two `…still_reaches_itself` in `tests/rollout/test_dead_links.py`.
+
+**Cost.** One message and three fields. A rack's packets to itself wait for 2 s, and for two fences if the spines are only silent. After that, packets for
 other racks wait on the leaf, and die with it. That includes a program whose only copy is on that leaf.
 
 **Found by.** A review of the fixes for failures.

@@ -243,9 +243,6 @@ def test_a_rack_whose_leaves_have_all_lost_their_uplinks_still_reaches_itself():
     assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=2))
 
 
-@pytest.mark.xfail(
-    reason="They wait with the packets that another leaf could take out of the rack.", strict=True
-)
 def test_a_rack_with_one_leaf_that_has_lost_its_uplinks_still_reaches_itself():
     assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=1))
 

@@ -59,12 +59,14 @@ class Refuse(_Message, frozen=True):
     """This entry of the *sender's* has no way on, or has one again. It still takes what is on its way.
 
     If it `is_soft`, the entry still reaches some ports, and is to get packets unless another hop wants them.
+    If it also `has_a_twin`, that hop may have them: any copy of its segment does the same.
     """
 
     generation: int
     entry: int
     stands: bool = True
     is_soft: bool = False
+    has_a_twin: bool = False
 
 
 class Doubt(_Message, frozen=True):

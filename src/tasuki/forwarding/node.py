@@ -102,6 +102,8 @@ class NodeRoutes:
     """The most that the program can add to a packet."""
     segment_hosts: tuple[tuple[str, ...], ...] = ()
     """By segment, the switches that may run it. Only they are told, and only if packets can grow."""
+    twinned_segments: frozenset[int] = frozenset()
+    """Those of this switch's segments that have no registers, and a copy on another switch."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
 

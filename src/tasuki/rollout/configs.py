@@ -204,6 +204,11 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         senders=_sender_rules(state) if node in generation.invited else (),
         growth_bytes=chain.greatest_growth_bytes,
         segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
+        twinned_segments=frozenset(
+            index
+            for index, each in bindings.items()
+            if not each.registers and len(generation.hosts[index]) > 1
+        ),
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )

@@ -57,7 +57,7 @@ def find(deployment: Deployment, move: Move, paused: Release, situation: Situati
 
 
 def _evicting(placement: Placement, serving: Release, failed: frozenset[str]) -> Placement:
-    """Have the copies on failed switches replace the serving ones, which may return before they are rebuilt."""
+    """Have the copies on failed switches replace the serving ones, which may return before a rebuild."""
     rows = []
     for copies in placement.copies:
         row = []

@@ -8,7 +8,7 @@ from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.stragglers import Stragglers
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Close, Confirm, Refuse, Resumed, Writes
+from tasuki.forwarding.messages import Close, Confirm, Resumed, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
 # A stall on the old routes ends, or is fenced as a failure, within half of that. A repair then gets as long.
@@ -307,7 +307,7 @@ class Closing:
         if (is_stuck, is_soft) != (vertex.has_refused, vertex.has_softened):
             vertex.has_refused, vertex.has_softened = is_stuck, is_soft
             for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
-                self._traffic.send(source, Refuse(generation.number, vertex.index, is_stuck, is_soft))
+                self._traffic.send(source, vertex.refusal)
 
     def _strands_some(self, vertex: Vertex) -> bool:
         """Whether this switch has lost all other switches, and an entry needs them for some of its ports.

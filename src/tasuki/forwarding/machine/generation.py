@@ -18,7 +18,7 @@ from tasuki.forwarding.entries import (
     Run,
 )
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.messages import Stamp
+from tasuki.forwarding.messages import Refuse, Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
 
@@ -158,12 +158,24 @@ class Vertex:
         """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake.
 
         A soft refusal counts only if some other hop does not refuse. Otherwise to wait would save no packet.
+        Nor does it if the hop has a twin: its earlier packets have met every segment, and no wait helps them.
         """
-        hops, refused = self.entry.groups.get(group, ()), self.generation.refused
-        hop = next(filter(self.is_live, hops), None)
-        if hop is None or hop not in refused:
-            return hop
-        return hop if refused[hop] and all(each in refused for each in filter(self.is_live, hops)) else None
+        live, refused = list(filter(self.is_live, self.entry.groups.get(group, ()))), self.generation.refused
+        if not live or live[0] not in refused:
+            return next(iter(live), None)
+        refusal, willing = refused[live[0]], [hop for hop in live if hop not in refused]
+        if not refusal.is_soft:
+            return None
+        if not willing:
+            return live[0]
+        return willing[0] if refusal.has_a_twin else None
+
+    @property
+    def refusal(self) -> Refuse:
+        """What its sources are to know of it now."""
+        action, generation = self.entry.action, self.generation
+        has_a_twin = isinstance(action, Run) and action.segment in generation.routes.twinned_segments
+        return Refuse(generation.number, self.index, self.has_refused, self.has_softened, has_a_twin)
 
     @property
     def hop_for_writes(self) -> Hop | None:
@@ -202,7 +214,7 @@ class Generation:
     `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
     from an earlier holder did not arrive whole, and `broken_standby_streams` each one from its owner.
-    `refused` has the hops that want no packets for now, and whether that is soft.
+    `refused` has the hops that want no packets for now, with what they have said.
     `resumed` has the switches that are known to have sent their buffered packets on.
     """
 
@@ -218,7 +230,7 @@ class Generation:
         self.restored: dict[str, int] = {}
         self.claimed: set[int] = set()
         self.unjoined: set[str] = set()
-        self.refused: dict[Hop, bool] = {}
+        self.refused: dict[Hop, Refuse] = {}
         self.resumed: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())

@@ -53,7 +53,7 @@ class Rebinding:
     def lose(self, generation: Generation, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
         # It repeats the refusals that stand, ahead of its next `Rebind`.
-        generation.refused = {hop: soft for hop, soft in generation.refused.items() if hop.node != neighbour}
+        generation.refused = {hop: word for hop, word in generation.refused.items() if hop.node != neighbour}
         if neighbour in generation.recovering:
             self._stop_awaiting(generation, neighbour)
             may_return = True
@@ -124,7 +124,7 @@ class Rebinding:
         self._traffic.sort_output()
         hop = Hop(neighbour, refusal.entry)
         if refusal.stands:
-            generation.refused[hop] = refusal.is_soft
+            generation.refused[hop] = refusal
         else:
             generation.refused.pop(hop, None)
         if refusal.is_soft:
@@ -146,9 +146,7 @@ class Rebinding:
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:
-                self._traffic.send(
-                    neighbour, Refuse(generation.number, vertex.index, is_soft=vertex.has_softened)
-                )
+                self._traffic.send(neighbour, vertex.refusal)
         self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour]))
         generation.recovering[neighbour] = Recovery.PROMISED
 

@@ -667,8 +667,9 @@ class Traffic:
 
     def _exit(self, vertex: Vertex, group: int) -> Exit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
-        exit_ = None
-        for hop in filter(vertex.is_live, reversed(vertex.entry.groups.get(group, ()))):
+        exit_, hops = None, vertex.entry.groups.get(group, ())
+        first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
+        for hop in filter(vertex.is_live, reversed(hops[first:])):
             tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
             exit_ = Exit(self.links[hop.node], tag, self._most_bytes[hop.node], backup=exit_)
         return exit_ or Exit(_NO_ROUTE, vertex.tag)
