@@ -243,3 +243,39 @@ def test_resumed_packets_are_not_passed_on_a_faster_route():
     scene.run()
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
     assert scene.counts_are_exact()
+
+
+def test_a_rack_that_has_restarted_waits_for_what_its_switch_had_buffered_for_it():
+    scene = Scene(without_backups(1, "a", "b").routes())
+    scene.kill("east")
+    scene.nodes["b"].receive_packets("a", record(100, frame(0, 0)))
+    scene.pump("b")
+    scene.bring_up("east")
+    second = without_backups(2, "c", "b").routes()
+    scene.prepare(second)
+    scene.flip(second)
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 4)
+    third = without_backups(3, "c", "b")
+    third.add("b", Resume(1, 0, 2), {0: (third.add("east", Deliver(2, rank=(1, 0))),)})
+    scene.prepare(third.routes())
+    scene.flip(third.routes())
+    ticks(scene, 4)
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+
+
+def test_deliveries_whose_waits_end_together_keep_their_order():
+    """The old routes never close, since their switch is short of a core."""
+    scene, graph = Scene(stateless(1)), without_backups(2, "c", "d")
+    graph.add("d", Resume(1, 0, 0), {0: (graph.add("east", Deliver(2, rank=(1, 0))),)})
+    scene.cut("d", "east")
+    scene.nodes["d"].receive_packets("a", record(100, frame(0, 0)))
+    scene.pump("d")
+    scene.prepare(graph.routes())
+    scene.paused.add("b")
+    scene.commit("west", "tenant", (1, 2))
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 90)
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]

@@ -662,6 +662,8 @@ class NodeMachine:
         phase = generation.phase
         if isinstance(message, Bind):
             generation.unbound.discard(neighbour)
+            # It may have held nothing of this deployment when it was first told.
+            self._closing.stragglers.repeat(generation.routes.deployment, neighbour)
         elif isinstance(message, Unbind):
             self._rebinding.give_up(generation, neighbour)
         elif not generation.outbound[neighbour]:
