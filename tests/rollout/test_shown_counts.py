@@ -172,4 +172,12 @@ def test_counts_are_dated_by_a_racks_last_report_and_not_by_when_it_was_missed()
 def test_drops_say_that_they_are_stale_as_a_status_does():
     cluster = new_leader_with_a_rack_long_unheard()
     rows = drops(cluster.situation, {name: Counter(too_big=1) for name in "ab"}, None)
-    assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False}
+    assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False, None: True}
+
+
+def test_so_they_do_where_no_drop_is_known_yet():
+    rows = drops(new_leader_with_a_rack_long_unheard().situation, {}, None)
+    assert {(row.deployment, row.packets) for row in rows if row.stale_counts_s >= 19} == {
+        ("a", 0),
+        (None, 0),
+    }

@@ -83,10 +83,10 @@ def silent_since_s(situation: Situation, node: str, state: State) -> float:
     """Say when a node that is out of reach was last heard, or an earlier time if that is not known.
 
     One that this leader has never heard, and that the last did not miss, fell silent after that one's end.
-    A rack reports every 2 s, and may go on answering keepalives for a while after its stream has died.
+    A rack with ports reports every 2 s, and may answer keepalives for a while after its stream has died.
     """
     observed, tally = situation.observed, state.tallies.get(node)
-    if node in situation.fabric.endpoints and node in observed.heard_s:
+    if node in situation.fabric.endpoints and node in observed.reports and observed.reports[node].generations:
         return observed.heard_s[node]
     missed_s = observed.down[node]
     if tally and node not in observed.reports:

@@ -52,6 +52,16 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
     return missing_s if missing_s > situation.policy.counts_within_s else None
 
 
+def stale_ownerless_counts_s(situation: Situation) -> float | None:
+    """Say the same of the drops that are no deployment's. Any rack that is silent may be counting those."""
+    observed, within_s, missing_s = situation.observed, situation.policy.counts_within_s, None
+    for rack in situation.fabric.endpoints.keys() & (observed.down.keys() - observed.dead):
+        silent_s = situation.now_s - silent_since_s(situation, rack, situation.state)
+        if silent_s > within_s or rack not in observed.reports:
+            missing_s = max(missing_s or within_s, silent_s)
+    return missing_s
+
+
 class Freshness:
     """A leader has caught up once it has taken in the reports, and counted what was lost meanwhile."""
 

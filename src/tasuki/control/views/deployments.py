@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from functools import partial
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons
@@ -20,6 +21,7 @@ from tasuki.rollout import (
     packet_counts,
     phases_of,
     stale_counts_s,
+    stale_ownerless_counts_s,
     tenancy,
     version_key,
     waiting_for,
@@ -121,13 +123,15 @@ def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.
     stale_s = {key: stale_counts_s(situation, key) for key, _, _ in owners}
     if tenant is None:
         owners.append((NO_DEPLOYMENT, None, None))
-    return [
-        api.Drops(
-            deployment=name, tenant=owner, reason=reason, packets=packets, stale_counts_s=stale_s.get(key)
-        )
-        for key, name, owner in owners
-        for reason, packets in _dropped(counts.get(key, Counter())).items()
-    ]
+        stale_s[NO_DEPLOYMENT] = stale_ownerless_counts_s(situation)
+    rows = []
+    for key, name, owner in owners:
+        dropped = _dropped(counts.get(key, Counter()))
+        if stale_s[key] and not dropped:  # With no row, the answer would say that there are none.
+            dropped = {"no_path" if name else "unknown_vni": 0}
+        row = partial(api.Drops, deployment=name, tenant=owner, stale_counts_s=stale_s[key])
+        rows += [row(reason=reason, packets=packets) for reason, packets in dropped.items()]
+    return rows
 
 
 def versions(state: State, shown: Deployment) -> list[api.Version]:
