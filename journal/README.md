@@ -246,6 +246,7 @@ Some of these name a part that is still open.
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
+- [A stop just after every node had restarted was answered, and did not hold](bug-a-stop-just-after-a-restart-did-not-hold.md)
 - [A stopped cluster on etcd could not be restored, verified or backed up](bug-stopped-etcd-cluster.md)
 - [A store member that kept crashing let an old disk vote, and an acknowledged write was lost](bug-crashing-member-let-an-old-disk-vote.md)
 - [A store that lacked only writes went unnoticed](bug-an-old-store-hid-later-writes.md)
@@ -304,6 +305,7 @@ Some of these name a part that is still open.
 - [An upgrade dropped packets that had a path](bug-upgrade-drops-packets.md)
 - [An upgrade ended a register's last holder before its successor had the cells](bug-an-upgrade-ended-a-registers-keeper.md)
 - [An upgrade restarted a rack that still held packets](bug-a-rack-restarted-with-packets-in-it.md)
+- [An upgrade was checked in the operator's environment, and took the machine down](bug-an-upgrade-was-checked-in-the-wrong-environment.md)
 - [Answers that nobody read were held without bound](bug-unread-answers-were-held.md)
 - [Behind a held version, P4Runtime could not read a register](bug-a-register-was-unreadable-behind-a-held-version.md)
 - [Buffered packets outlived their rows](bug-buffered-packets-outlived-their-rows.md)
@@ -397,6 +399,7 @@ Some of these name a part that is still open.
 - [VERIFY_AND_COMMIT ran the new pipeline on the old registers](bug-a-commit-ran-on-the-old-registers.md)
 - [What served was not rebuilt behind a stuck edit](bug-what-served-waited-for-a-stalled-edit.md)
 - [What was sent between a stop and a deployment's new routes was counted against nobody](bug-drops-before-a-start-had-no-owner.md)
+- [While `tasuki up` still counted as starting, one signal or one death lost every register](bug-a-signal-during-the-start-lost-registers.md)
 - [With `copies: 1`, one crash emptied a register](bug-one-copy-crash-emptied-registers.md)
 - [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
 - [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)

@@ -9,11 +9,12 @@ import sys
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
 import httpx
+import pytest
 
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster, StateFolder
@@ -23,6 +24,7 @@ from tasuki.cluster.service import ask_for_a_stop
 from tasuki.fabric import dump_fabric
 from tasuki.software import THIS_SOFTWARE
 from tests.cluster.test_old_state import FRAME, mark_of
+from tests.cluster.test_up import descendants
 from tests.support.cluster import FABRIC, RACKS, Rig, body, running_rig
 from tests.support.waiting import eventually
 
@@ -228,3 +230,33 @@ def test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop(tmp_path)
     assert supervisor.returncode == 0
     with running_rig(state) as rig:
         assert held_by(rig, "app")[:2] == (1, {3: 7})
+
+
+@pytest.mark.parametrize("mishap", ["signal", "death"])
+def test_a_cluster_that_carries_traffic_before_it_counts_as_up_loses_no_register(tmp_path, mishap):
+    def late_orchestrator():
+        with suppress(OSError):
+            for pid in descendants(supervisor.pid):
+                if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0orchestrator-1\0"):
+                    return pid
+        return None
+
+    with with_a_written_register(tmp_path):
+        state = StateFolder(tmp_path / "state")
+    command = [*TASUKI, "up", tmp_path / "fabric.json", "--state", state.path, "--orchestrators", "2"]
+    with subprocess.Popen(command) as supervisor:
+        try:
+            os.kill(late := eventually(late_orchestrator), signal.SIGSTOP)
+            blueprint = Blueprint.read(state.blueprint_file)
+            with Client(blueprint.api_urls()[:1], blueprint.operator_token, patience_s=120) as client:
+                eventually(lambda: client.deployment("app").serving)
+                eventually(lambda: held_by(Rig(None, client), "app")[:2] == (1, {3: 7}))
+            if mishap == "death":
+                os.kill(late, signal.SIGKILL)
+                eventually(lambda: state.info_file.exists() or supervisor.poll() is not None)
+        finally:
+            supervisor.terminate()
+    assert supervisor.returncode == 0
+    with running_rig(state.path) as rig:
+        assert held_by(rig, "app")[:2] == (1, {3: 7})
+        assert rig.client.deployment("app").register_losses == 0

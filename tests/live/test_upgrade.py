@@ -149,6 +149,21 @@ def test_a_version_that_cannot_work_with_its_peers_says_so_and_changes_nothing(t
         assert {each.version for each in client.machines()} == {tasuki.__version__}
 
 
+def test_a_version_that_runs_only_in_the_operators_environment_is_refused_and_ends_nothing(
+    tmp_path, monkeypatch
+):
+    new = Version(tmp_path, "99.0")
+    with (new.folder / "tasuki" / "cluster" / "service.py").open("a") as file:
+        file.write('os.environ["ONLY_THE_OPERATOR_HAS_IT"]\n')
+    with running_cluster(pods(1), tmp_path / "run") as cluster:
+        before = cluster.processes()
+        monkeypatch.setenv("ONLY_THE_OPERATOR_HAS_IT", "")
+        code, printed = new.run("upgrade", "--no-wait", "--state", tmp_path / "run")
+        assert (code, "nothing has changed" in printed, "ONLY_THE_OPERATOR" in printed) == (1, True, True)
+        assert cluster.processes() == before
+        cluster.stop("controller-0")  # The supervisor still answers.
+
+
 def test_a_version_that_cannot_read_the_store_says_so_and_stops(tmp_path):
     state, new, old = (
         tmp_path / "run",

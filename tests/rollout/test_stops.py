@@ -324,3 +324,15 @@ def test_a_way_round_a_dead_switch_keeps_its_room_until_the_start(interruptions)
     start(world)
     world.wait(15)  # The links of each stored state have been checked.
     assert version_met(world, "a") == 1
+
+
+@pytest.mark.parametrize("after_s", [0, 0.01, 0.03, 0.1, 0.3])
+def test_a_stop_just_after_every_node_has_restarted_holds(after_s):
+    world = Scenario()
+    world.deploy("a", "x")
+    stop_and_restart(world)
+    world.leader = world.leader_type(world)
+    world.wait(after_s)
+    stop(world)
+    world.wait(5)
+    assert world.leader.state.is_stopped

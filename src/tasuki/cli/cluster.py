@@ -63,6 +63,7 @@ def up(
     machine: Annotated[str | None, typer.Option(help="Which machine of that file this is.")] = None,
     stop_with_stdin: Annotated[bool, typer.Option("--stop-with-stdin", hidden=True)] = False,
     take_over: Annotated[bool, typer.Option("--take-over", hidden=True)] = False,
+    rehearse: Annotated[bool, typer.Option("--rehearse", hidden=True)] = False,
 ) -> None:
     """Run a cluster, or this machine's share of one, until interrupted. An old DIR resumes.
 
@@ -71,12 +72,15 @@ def up(
       tasuki up fabric.json --state run --vxlan-host 198.18.0.1 --deliver-to 198.18.0.0/24
       tasuki up --cluster kestrel.cluster --machine a --state /var/lib/tasuki
     """
+    import msgspec
+
     from tasuki.cluster import StateFolder
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.service import Conduct
-    from tasuki.cluster.up import Choices, up_again, up_alone, up_as
+    from tasuki.cluster.up import Choices, rehearse_taking_over, up_again, up_alone, up_as
     from tasuki.fabric import load_fabric
     from tasuki.logs import configure_logging
+    from tasuki.software import THIS_SOFTWARE
 
     configure_logging("supervisor")
     folder = StateFolder(state)
@@ -87,7 +91,10 @@ def up(
         on_ready=lambda blueprint: _say_ready(blueprint, folder.info_file),
     )
     choices = Choices(store, orchestrators, vxlan_host, tuple(deliver_to or ()) or None, exact_timing)
-    if take_over:
+    if take_over and rehearse:
+        rehearse_taking_over(folder)
+        typer.echo(msgspec.json.encode(THIS_SOFTWARE))
+    elif take_over:
         up_again(folder, conduct)
     elif fabric and not (cluster or machine):
         up_alone(load_fabric(fabric.read_bytes()), folder, conduct, choices)

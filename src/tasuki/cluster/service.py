@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import ssl
+import subprocess
 import sys
 from collections.abc import Callable, Iterable
 from contextlib import AsyncExitStack, closing, suppress
@@ -26,7 +27,7 @@ from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.requests import Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import ConflictError, TasukiError
-from tasuki.software import THIS_SOFTWARE
+from tasuki.software import THIS_SOFTWARE, Software
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 from tasuki.wire.overload import OverloadRelay
@@ -40,6 +41,9 @@ if TYPE_CHECKING:
 
 _POLL_S = 0.1
 _FIRST_REPORT_S = 3.0
+_LATE_ORCHESTRATOR_S = 30.0
+"""So long is an orchestrator waited for, once another leads."""
+_CHECK_WITHIN_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
 _PLANNED_STOP_S = 15.0
@@ -76,6 +80,8 @@ class Service:
         self._members: dict[str, Member] = {}
         self._first_niceness = os.nice(0)
         self._is_ready = False
+        self._has_leader = False
+        self._may_carry_traffic = False
         self._last_directory: tuple[Blueprint, Directory] | None = None
         self._told_to_stop = asyncio.Event()
         self._unsaved: str | None = None
@@ -83,7 +89,15 @@ class Service:
     def run(self, blueprint: Blueprint, inheritance: Inheritance | None = None) -> None:
         """With an `inheritance`, the machine's processes are running already."""
         self._members = members_of(blueprint, self._machine, self._state)
-        blueprint.install(self._state, self._machine)
+        # A folder that resumes has deployments, and they do not wait until the cluster counts as up.
+        resumes_alone = len(blueprint.machines) == 1 and self._state.blueprint_file.exists()
+        self._may_carry_traffic = inheritance is not None or resumes_alone
+        try:
+            blueprint.install(self._state, self._machine)
+        except OSError as error:
+            if inheritance is None:
+                raise
+            log.error("the state folder cannot be written, and stays as it is", error=str(error))
         try:
             with suppress(asyncio.CancelledError):
                 asyncio.run(self._serve(blueprint, inheritance))
@@ -93,7 +107,7 @@ class Service:
             raise TasukiError(self._unsaved)
 
     async def _serve(self, blueprint: Blueprint, inheritance: Inheritance | None) -> None:
-        self._listen_for_stop(is_running=inheritance is not None)
+        self._listen_for_stop()
         is_checked = inheritance is not None or len(blueprint.machines) == 1
         if not is_checked:  # If the others are up, a version that cannot work with them starts nothing.
             async with http_client(blueprint, self._state) as client:
@@ -117,9 +131,9 @@ class Service:
             tasks.create_task(agent.run(is_checked=is_checked))
             if inheritance:
                 self._supervisor.announce()
+                self._is_ready = True
             else:
-                await self._announce(blueprint, tasks.create_task(self._get_ready(blueprint, agent)))
-            self._is_ready = True
+                await self._announce(blueprint, tasks, tasks.create_task(self._get_ready(blueprint, agent)))
             tasks.create_task(self._trim_logs())
             await self._told_to_stop.wait()
             if len(blueprint.machines) == 1:
@@ -173,17 +187,17 @@ class Service:
         await self._supervisor.start_all()
         return tasks
 
-    def _listen_for_stop(self, *, is_running: bool) -> None:
-        """A signal begins a planned stop. One while starting, or a second, ends everything at once.
+    def _listen_for_stop(self) -> None:
+        """A signal begins a planned stop. One before any traffic can flow, or a second, ends all at once.
 
-        A cluster that `is_running` is taken over from an earlier version, which has blocked the signals.
+        An earlier version that has handed over has blocked the signals.
         """
         loop, serving = asyncio.get_running_loop(), asyncio.current_task()
 
         def stop() -> None:
             if self._conduct.stop_with_stdin:
                 loop.remove_reader(sys.stdin)
-            if (self._is_ready or is_running) and not self._told_to_stop.is_set():
+            if (self._is_ready or self._may_carry_traffic) and not self._told_to_stop.is_set():
                 self._told_to_stop.set()
             elif serving and not serving.cancelling():
                 serving.cancel()
@@ -204,23 +218,38 @@ class Service:
             from tasuki.cluster.etcd import upgrade
 
             await self._supervisor.restart_store(await upgrade.finish(blueprint, self._state))
-        await _wait_until_ready(blueprint, self._state)
+        await _wait_for(any, "readyz", blueprint, self._state)
+        self._has_leader = True
+        with suppress(TimeoutError):
+            await asyncio.wait_for(_wait_for(all, "healthz", blueprint, self._state), _LATE_ORCHESTRATOR_S)
         with suppress(TimeoutError):  # A leader that is frozen takes no report, and must still be reached.
             await asyncio.wait_for(agent.has_reported.wait(), _FIRST_REPORT_S)
 
-    async def _announce(self, blueprint: Blueprint, ready: asyncio.Task[None]) -> None:
-        """Among several machines, the others may start much later, so `cluster.json` does not wait."""
+    async def _announce(
+        self, blueprint: Blueprint, tasks: asyncio.TaskGroup, ready: asyncio.Task[None]
+    ) -> None:
+        """Return once the cluster is up, or is to stop. Raise if a process ends that it cannot start without.
+
+        Among several machines, the others may start much later, so `cluster.json` does not wait.
+        """
         fatal = self._supervisor.first_death
         if len(blueprint.machines) > 1:
             fatal = self._supervisor.unfit
             self._conduct.on_waiting(blueprint)
             self._supervisor.announce()
-        outcomes: list[asyncio.Future[Any]] = [ready, fatal]
-        await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
-        if not ready.done():
-            raise TasukiError(_obituary(self._state, fatal.result()))
-        self._supervisor.announce()
-        self._conduct.on_ready(blueprint)
+        outcomes: list[asyncio.Future[Any]] = [ready, tasks.create_task(self._told_to_stop.wait())]
+        await asyncio.wait([*outcomes, fatal], return_when=asyncio.FIRST_COMPLETED)
+        if self._may_carry_traffic and self._has_leader:  # What has died is restarted, as it would be later.
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+        if ready.done():
+            self._supervisor.announce()
+            self._is_ready = True
+            self._conduct.on_ready(blueprint)
+        elif not self._told_to_stop.is_set():
+            obituary = _obituary(self._state, fatal.result())
+            if self._may_carry_traffic and not self._supervisor.unfit.done():
+                await self._save_what_switches_hold()
+            raise TasukiError(obituary)
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         reply = Reply()
@@ -243,13 +272,6 @@ class Service:
     async def _become(self, upgrade: Upgrade, asker: asyncio.StreamWriter) -> None:
         """Turn this process into another version's supervisor, and leave it every child."""
         upgrade.software.require_fit({"this machine": THIS_SOFTWARE})
-        if not self._is_ready or self._told_to_stop.is_set():
-            raise ConflictError("This machine is starting or stopping. Upgrade it once the cluster is up.")
-        inheritance = await self._supervisor.bequeath()
-        for name, member in self._members.items():
-            if self._supervisor.boot_of(name) and not member.is_running:
-                raise ConflictError(f"{name} is waiting to join the store. Upgrade once it has.")
-        replace_file(self._state.inheritance_file, msgspec.json.encode(inheritance), durable=False)
         command = [
             upgrade.python,
             "-P",
@@ -264,6 +286,14 @@ class Service:
         command += ["--stop-with-stdin"] if self._conduct.stop_with_stdin else []
         environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
         environment |= {"PYTHONPATH": upgrade.python_path} if upgrade.python_path else {}
+        await _require_that_it_runs(command, environment, upgrade.software)
+        if not self._is_ready or self._told_to_stop.is_set():
+            raise ConflictError("This machine is starting or stopping. Upgrade it once the cluster is up.")
+        inheritance = await self._supervisor.bequeath()
+        for name, member in self._members.items():
+            if self._supervisor.boot_of(name) and not member.is_running:
+                raise ConflictError(f"{name} is waiting to join the store. Upgrade once it has.")
+        replace_file(self._state.inheritance_file, msgspec.json.encode(inheritance), durable=False)
         log.info("becoming another version", version=upgrade.software.version, python=upgrade.python)
         signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)  # They wait until the next version listens.
         try:
@@ -274,6 +304,29 @@ class Service:
             os.execve(upgrade.python, command, environment)
         finally:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
+
+
+async def _require_that_it_runs(command: list[str], environment: dict[str, str], expected: Software) -> None:
+    """Rehearse a take-over as this user, with this environment. The operator's own may well be another."""
+    try:
+        rehearsal = await asyncio.to_thread(
+            subprocess.run,
+            [*command, "--rehearse"],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            timeout=_CHECK_WITHIN_S,
+        )
+    except subprocess.TimeoutExpired:
+        why = f"It was not ready within {_CHECK_WITHIN_S:.0f} s."
+    else:
+        if rehearsal.returncode == 0 and rehearsal.stdout.strip().endswith(msgspec.json.encode(expected)):
+            return
+        last_line = rehearsal.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+        why = last_line if rehearsal.returncode else "Another version is found there."
+    raise ConflictError(
+        f"Tasuki {expected.version} cannot run in the supervisor's environment, so nothing has changed. {why}"
+    )
 
 
 def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "Member"]:
@@ -319,12 +372,6 @@ def http_client(blueprint: Blueprint, state: StateFolder) -> httpx.AsyncClient:
         context.load_verify_locations(tls.authority)
         context.load_cert_chain(tls.certificate, tls.key)
     return httpx.AsyncClient(verify=context, trust_env=False, event_hooks=checking_listeners_async())
-
-
-async def _wait_until_ready(blueprint: Blueprint, state: StateFolder) -> None:
-    """Until every orchestrator serves, and one of them leads and has heard of every node."""
-    await _wait_for(all, "healthz", blueprint, state)
-    await _wait_for(any, "readyz", blueprint, state)
 
 
 async def _wait_for(

@@ -1,5 +1,6 @@
 """`tasuki up`: from a fabric or a cluster file to the blueprint that this machine runs."""
 
+import importlib
 import ipaddress
 import socket
 from collections.abc import Callable
@@ -14,7 +15,8 @@ from tasuki.cluster.layout import drafting, rotation
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, Machine
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
 from tasuki.cluster.processes.messages import Inheritance
-from tasuki.cluster.service import Conduct, Service
+from tasuki.cluster.processes.roles import NodeRunner
+from tasuki.cluster.service import Conduct, Service, members_of
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, load_fabric
@@ -81,6 +83,15 @@ def up_again(state: StateFolder, conduct: Conduct) -> None:
         Service(machine, state, conduct, take_port).run(
             _with_running_store_tls(blueprint, state), inheritance
         )
+
+
+def rehearse_taking_over(state: StateFolder) -> None:
+    """Raise if `up_again`, or a process that it starts, could not get going here. Change nothing."""
+    blueprint = Blueprint.read(state.blueprint_file)
+    members_of(blueprint, state.read_info().machine, state)
+    NodeRunner(state).prepare()
+    for module in ("cluster.processes.fork_server", "control.domain", "control.orchestrator"):
+        importlib.import_module(f"tasuki.{module}")
 
 
 def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:

@@ -31,7 +31,7 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
 
     It goes on for as long as it makes progress. To repeat it does no harm, and saves what has been missed.
     """
-    yield from until(lambda: now().observed.is_complete)
+    yield from until(lambda: now().observed.is_complete and not _all_boots_are_new(now()))
     may_have_strays = _has_unopened_port(now())
     yield from commit(lambda situation: _end_all_routes(situation, author))
     yield from _wait_for_rest(now)
@@ -40,6 +40,12 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
     yield from commit(_save_counts)
     yield from _save_registers(now)
     return _unsaved(now())
+
+
+def _all_boots_are_new(situation: Situation) -> bool:
+    """Say whether no node in reach has its boot stored yet. A stop would then at once be taken for over."""
+    in_reach = [(name, each) for name, each in situation.observed.reports.items() if situation.up(name)]
+    return bool(in_reach) and all(situation.state.node(name).boot != each.boot for name, each in in_reach)
 
 
 def _has_unopened_port(situation: Situation) -> bool:
