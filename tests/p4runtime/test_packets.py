@@ -19,7 +19,7 @@ from tasuki.forwarding.cpu_port import (
 )
 from tasuki.forwarding.packets import record
 from tasuki.wire.p4runtime.calls import LARGEST_MESSAGE_BYTES
-from tests.support.p4runtime import CPU_PORT, INSERT, P4INFO_TEXT, PROGRAM, action, exact, frame
+from tests.support.p4runtime import CPU_PORT, INSERT, P4INFO_TEXT, PROGRAM, action, document, exact, frame
 from tests.support.waiting import eventually
 
 TO_CONTROLLER = exact("hosts", 9, action("forward", CPU_PORT))
@@ -163,4 +163,24 @@ def test_an_edit_of_the_controllers_headers_mangles_no_packet(switch):
             while not editing.done():
                 controller.send(packet=packet_out(CPU_PORT, sent))
                 assert controller.receive().packet.payload == sent
+            editing.result()
+
+
+def test_an_edit_that_moves_the_cpu_port_loses_no_packet_in(switch):
+    controller, sent, received = switch.primary(), 0, []
+    controller.write((INSERT, TO_CONTROLLER))
+    ports = json.loads(document(switch.vni))["ports"]
+
+    def read() -> None:
+        while True:
+            received.append(controller.receive())
+
+    with ThreadPoolExecutor() as pool, controller:
+        pool.submit(read)
+        for order in (ports[::-1], ports) * 2:
+            editing = pool.submit(switch.deploy, ports=order, keep_entries=True)
+            while not editing.done():
+                switch.send(frame(9), 2)
+                sent += 2
+                eventually(lambda sent=sent: len(received) == sent)
             editing.result()

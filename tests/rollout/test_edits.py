@@ -47,6 +47,19 @@ def test_an_edit_that_changes_nothing_touches_nothing():
     assert {name: process.revision for name, process in cluster.wiring.processes.items()} == revisions
 
 
+def test_a_pause_holds_back_even_an_edit_that_changes_nothing():
+    cluster = Scenario()
+    cluster.deploy("a", "xY")
+    cluster.change(intent.pause, "a", "operator", paused=True)
+    assert cluster.submit("a", "xY") is None
+    cluster.settle()
+    assert cluster.deployment("a").live_version == 1
+    cluster.change(intent.pause, "a", "operator", paused=False)
+    cluster.settle()
+    assert cluster.deployment("a").live_version == 2
+    cluster.expect_nothing_lost()
+
+
 def test_an_edit_of_one_segment_reprograms_only_its_copies():
     cluster = Scenario()
     cluster.deploy("a", "xyz")

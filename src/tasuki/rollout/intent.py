@@ -144,7 +144,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Obstacle(conflicts)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
-    if reasons := _retarget(situation, deployment, edit.version, build, placement):
+    is_held = deployment.paused or edit.pauses
+    if reasons := _retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
     if edit.clears_arrays:
@@ -158,11 +159,19 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
 
 
 def _retarget(
-    situation: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
+    situation: Situation,
+    deployment: Deployment,
+    version: int,
+    build: Build,
+    placement: Placement,
+    *,
+    is_held: bool = False,
 ) -> tuple[Reason, ...]:
+    """A version that a pause holds back must leave the release that serves as it is."""
     state = situation.state
     target = state.release(deployment.target)
-    if target and _is_indistinguishable(target, build, placement):
+    must_stay = is_held and deployment.target == deployment.serving
+    if target and not must_stay and _is_indistinguishable(target, build, placement):
         # Nothing that a switch could tell apart has changed, so no switch hears of it.
         state.releases[target.serial] = replace(target, version=version, build=build)
         return ()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tasuki import priorities
 from tasuki.emulator.device import loading
 from tasuki.emulator.device.worker import Loader
 from tasuki.errors import InputError, UnavailableError
@@ -61,3 +62,21 @@ def test_an_idle_loader_leaves_no_process():
     process = Path("/proc", str(Loader(0).run(os.getpid)))
     while process.exists():
         time.sleep(0.01)
+
+
+_open_when_it_stepped_back: list[str] = []
+
+
+def _descriptors_then() -> list[str]:
+    return _open_when_it_stepped_back
+
+
+def test_a_loader_has_let_go_of_its_switchs_sockets_before_it_steps_back(loader, monkeypatch):
+    with socket.socket() as link:
+        path = f"/proc/self/fd/{link.fileno()}"
+
+        def become_loader() -> None:
+            _open_when_it_stepped_back.extend(filter(os.path.lexists, [path]))
+
+        monkeypatch.setattr(priorities, "become_loader", become_loader)
+        assert loader.run(_descriptors_then) == []

@@ -28,7 +28,7 @@ from tasuki.control.p4runtime.loans import Loan, Loans
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
-from tasuki.forwarding.cpu_port import MOST_PPS, Origin
+from tasuki.forwarding.cpu_port import LONGEST_WAIT_S, MOST_PPS, Origin
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
@@ -335,14 +335,34 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
 
 
 async def _fetch_packets_in(switch: Switch) -> None:
-    """Each role's primary gets every packet. Only one that stays behind is passed over."""
-    while True:
-        receivers, cpu_port = _receivers(switch), _cpu_port_of(switch)
-        is_any_busy = any(each.is_catching_up for each in receivers)
-        if cpu_port is None or is_any_busy or not any(each.has_room for each in receivers):
+    """An edit may move the CPU port. Its old endpoint is asked for as long as packets can wait there."""
+    wanted_until_s: dict[str, float] = {}
+
+    async def fetch_from(endpoint: str) -> None:
+        while time.monotonic() < wanted_until_s[endpoint]:
+            await (_fetch_once(switch, endpoint) if _may_fetch(switch) else asyncio.sleep(_RETRY_AFTER_S))
+        del wanted_until_s[endpoint]
+
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            for endpoint in _cpu_endpoints(switch):
+                if endpoint not in wanted_until_s:
+                    tasks.create_task(fetch_from(endpoint))
+                wanted_until_s[endpoint] = time.monotonic() + 2 * LONGEST_WAIT_S
             await asyncio.sleep(_RETRY_AFTER_S)
-        else:
-            await _fetch_once(switch, cpu_port[1])
+
+
+def _cpu_endpoints(switch: Switch) -> set[str]:
+    state = switch.leader.state
+    releases = (state.release(each.release) for each in state.generations_of(switch.found.id))
+    ports = (release.chain.service.cpu_port for release in releases if release)
+    return {port.endpoint for port in ports if port}
+
+
+def _may_fetch(switch: Switch) -> bool:
+    """Each role's primary gets every packet. Only one that stays behind is passed over."""
+    receivers = _receivers(switch)
+    return any(each.has_room for each in receivers) and not any(each.is_catching_up for each in receivers)
 
 
 async def _fetch_once(switch: Switch, endpoint: str) -> None:

@@ -126,10 +126,10 @@ def _serve(connection: Connection) -> NoReturn:
     """Ends with its switch, whose end of the connection then closes."""
     try:
         gc.disable()
-        priorities.become_loader()
         # A link must close when its switch closes it or dies, so no copy of one may stay open here.
         os.closerange(0, connection.fileno())
         os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+        priorities.become_loader()  # Only now may it wait long for a core.
         while True:
             _send(connection, _outcome(*connection.recv()))
     finally:
