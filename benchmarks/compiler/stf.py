@@ -169,7 +169,7 @@ def judge(script: Path, *, folder: Path, cuts: int) -> tuple[str, str]:
         chains = {"unsplit": [Segment(program)], "in machine code": [in_machine_code]}
         for seed in range(cuts):
             split = split_at_random(program, Random(seed), ALL_PASSES)
-            chains[f"cut {seed}"] = [Segment(p4.load_program(each.program)) for each in split.segments]
+            chains[f"cut {seed}"] = [Segment(p4.load_segment(each.program)) for each in split.segments]
         for label, segments in chains.items():
             if difference := run_script(text, program, segments):
                 return "fails", f"{label}: {difference}"

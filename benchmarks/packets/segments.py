@@ -54,7 +54,7 @@ def hops_of(version: Version, packets: list[Packet]) -> list[Hop]:
         raise SystemExit(f"{version.name} cannot be split: {chain}")
     hops = []
     for part, document in zip(chain.segments, segment_entries(program, chain, entries), strict=True):
-        segment, loop = Segment(p4.load_program(part.program)), NativeLoop(BUDGET_BYTES)
+        segment, loop = Segment(p4.load_segment(part.program)), NativeLoop(BUDGET_BYTES)
         runner = segment.bind(segment.load_bank(p4.load_entries(document, segment.program)))
         records = [record(port, frame) for port, frame in packets]
         results = [runner.process(port, frame) for port, frame in packets]

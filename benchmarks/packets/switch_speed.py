@@ -67,7 +67,7 @@ def largest_segment(workload: Path, name: str) -> Case:
         raise SystemExit(f"{name} cannot be split: {chain}")
     cases = []
     for segment, document in zip(chain.segments, segment_entries(program, chain, entries), strict=True):
-        part = p4.load_program(segment.program)
+        part = p4.load_segment(segment.program)
         interpreter = p4.Interpreter(part, p4.load_entries(document, part))
         port = statistics.mode(port for port, _ in packets)
         frames = [frame for at, frame in packets if at == port]

@@ -80,7 +80,7 @@ def test_the_plan_names_segments_that_together_do_what_the_program_does(tmp_path
     assert planned["tag_bytes"] <= planned["metadata_bytes"]
     port, frame = 1, samples.frame()
     for segment in planned["segments"]:
-        part = p4.load_program((tmp_path / "plan" / segment["program"]).read_bytes())
+        part = p4.load_segment((tmp_path / "plan" / segment["program"]).read_bytes())
         entries = p4.load_entries((tmp_path / "plan" / segment["entries"]).read_bytes(), part)
         outcome = p4.Interpreter(part, entries).process(port, frame)
         port, frame = outcome.port, outcome.frame

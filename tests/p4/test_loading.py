@@ -213,3 +213,9 @@ def test_a_masked_key_of_no_bits_can_be_written_and_read_again():
     table["key"][0] |= {"name": "empty.nothing", "target": ["empty", "nothing"]}
     once = p4.dump_program(p4.load_program(json.dumps(written).encode()))
     assert p4.dump_program(p4.load_program(once)) == once
+
+
+def test_a_control_cannot_take_the_name_of_what_the_loader_adds():
+    table = p4.Table("tasuki.t", (), (p4.Action("go"),), p4.Call("go"), None)
+    with pytest.raises(UnsupportedError, match="reserved"):
+        p4.load_program(p4.dump_program(samples.program([table])))

@@ -13,11 +13,12 @@ import grpc
 import pytest
 from finsy.proto import gnmi, p4r
 
-from tasuki.control.p4runtime import streams
+from tasuki.control.p4runtime import notifying, streams
 from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime.externs import Digests
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import TO_CONTROLLER, with_wider_headers
@@ -280,3 +281,20 @@ def test_a_pipeline_that_was_first_sent_before_its_switch_was_made_is_not_set(sw
     with pytest.raises(grpc.RpcError, match="no longer known"):
         late.set_pipeline()
     assert switch.rig.client.deployment(switch.name).version == 1
+
+
+async def test_a_host_that_an_undo_brings_back_is_not_asked_for_its_old_digests(monkeypatch):
+    asked, host = asyncio.Queue(), notifying._Host("s0", "segment")
+
+    async def fetch_digests(_switch, _segment, after_us, _gathered_us):
+        await asked.put(after_us)
+        return await asyncio.Event().wait() if after_us else Digests({}, 77)
+
+    fleet = SimpleNamespace(fetch_digests=fetch_digests)
+    switch = SimpleNamespace(controllers=Controllers(), leader=SimpleNamespace(fleet=fleet))
+    monkeypatch.setattr(notifying._DigestPump, "_gathering_times_us", lambda _: asyncio.sleep(0, {}))
+    pump = notifying._DigestPump(switch, None, asyncio.get_running_loop())
+    for expected in ([0, 77], [77]):
+        pump._fetch_from({host})
+        assert [await asked.get() for _ in expected] == expected
+        pump._fetch_from(set())

@@ -52,7 +52,8 @@ def test_a_pause_holds_back_even_an_edit_that_changes_nothing():
     cluster.deploy("a", "xY")
     cluster.change(intent.pause, "a", "operator", paused=True)
     assert cluster.submit("a", "xY") is None
-    cluster.settle()
+    cluster.submit("b", "x")
+    cluster.until(lambda: cluster.deployment("b").live_version)
     assert cluster.deployment("a").live_version == 1
     cluster.change(intent.pause, "a", "operator", paused=False)
     cluster.settle()

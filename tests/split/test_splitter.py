@@ -124,7 +124,7 @@ def test_segments_do_not_depend_on_the_process_that_made_them():
 def test_each_segment_gets_the_entries_of_its_own_tables():
     result, (entries, _) = split_of(chain()), draw(chain(), 0)
     for segment, bank in zip(result.segments, segment_entries(chain(), result, entries), strict=True):
-        assert p4.load_entries(bank, p4.load_program(segment.program)) == entries.restrict(segment.tables)
+        assert p4.load_entries(bank, p4.load_segment(segment.program)) == entries.restrict(segment.tables)
 
 
 def test_a_split_can_be_stored_and_sent_to_another_process():

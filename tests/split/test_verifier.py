@@ -115,4 +115,4 @@ def test_an_array_that_only_the_parser_uses_is_refused():
 def test_an_array_that_nothing_uses_never_reaches_a_switch():
     arrays = {"idle": p4.Array("idle", "counter", LARGEST)}
     [segment] = outcome(replace(samples.running(Assign(OUT, A)), arrays=arrays)).segments
-    assert p4.load_program(segment.program).arrays == {}
+    assert p4.load_segment(segment.program).arrays == {}

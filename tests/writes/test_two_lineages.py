@@ -1,5 +1,7 @@
 """A write is made to the entries of a version that still serves too, which has rows of its own."""
 
+from dataclasses import replace
+
 from tasuki import p4
 from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Update, View, items
 from tasuki.writes.versions import JointTransaction, Version
@@ -56,3 +58,20 @@ def test_a_members_write_gives_the_serving_version_none_of_the_held_ones_rows():
     write(schema, [held, serving], (INSERT, row(2)), (MODIFY, member(33)))
     (written,) = View(schema, serving).entries(["table"]).of("table").rows
     assert (written.match, written.calls) == (row(2).match, (member(33).call,))
+
+
+def test_a_row_is_refused_if_the_member_that_it_brings_does_not_fit_the_serving_version():
+    (_, schema), serving, held = selecting(), Contents(), Contents()
+    write(schema, [held], (INSERT, member(11)), (INSERT, group(1)))
+    table = schema.tables["table"]
+    narrow = {name: tuple(replace(each, bits=1) for each in given) for name, given in table.actions.items()}
+    older = Version(
+        "version 1", replace(schema, tables={"table": replace(table, actions=narrow)}), 1, serving
+    )
+    transaction, outcomes = JointTransaction(Version("", schema, 2, held), [older]), []
+
+    def decide():
+        outcomes.append((yield from transaction.apply(schema.check(Update(INSERT, row(1))), 5)))
+
+    list(decide())
+    assert "does not fit version 1" in outcomes[0].message and not transaction.changes()

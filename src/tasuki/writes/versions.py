@@ -216,6 +216,8 @@ class JointTransaction:
                 lacking = self._own.contents.get(source.space, source.key)
                 if rejection := self._copy(transaction, source.space, source.key, lacking):
                     return rejection
+                if rejection := self._require_fit([(source.space, source.key, None, lacking)]):
+                    return rejection
         return transaction.set(space, key, order_in(contents.get(space, key) or value), body_in(value))
 
     def _repeat(self, steps: Iterable[_Step], update: CheckedUpdate, order: int) -> Rejection | None:

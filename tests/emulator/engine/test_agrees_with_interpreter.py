@@ -165,7 +165,7 @@ def check_whole_and_split(program, seed):
             for segment, document in zip(
                 chain.segments, segment_entries(program, chain, entries), strict=True
             ):
-                part = p4.load_program(segment.program)
+                part = p4.load_segment(segment.program)
                 packets = check_agreement(part, p4.load_entries(document, part), packets)
             return
 

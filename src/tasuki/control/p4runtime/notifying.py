@@ -14,6 +14,7 @@ from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+from cachetools import LRUCache
 from finsy.proto import p4r
 
 from tasuki.control.p4runtime.switch import Switch
@@ -32,6 +33,9 @@ _ROWS_IN_A_READ = 1000
 _SCAN_PAUSE_S = 5e-6
 """After a sweep, for each row that it passed over. So a large table is swept less often."""
 _LOOK_AGAIN_S = 0.1
+_LINGER_S = 2.0
+"""For how long a host is still asked for its last digests, once it has left the routes."""
+_REMEMBERED_HOSTS = 4096
 _PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 
 Found = TypeVar("Found")
@@ -91,6 +95,9 @@ class _DigestPump:
         self._list_ids = itertools.count(time.time_ns())  # An earlier leader's are not used again.
         self._receivers: list[Hashable] = []
         self._fetches: dict[_Host, asyncio.Task[None]] = {}
+        self._wanted_s: dict[_Host, float] = {}
+        self._fetched_through_us: LRUCache[_Host, int] = LRUCache(_REMEMBERED_HOSTS)
+        """A host that returns to the routes still has the digests that it gave before."""
         self._fetched: dict[str, list[Values]] = {}  # by the digest's table
         self._has_fetched = asyncio.Event()
         self._next_fetch_s = 0.0
@@ -143,8 +150,12 @@ class _DigestPump:
         return lists.due_s(config)
 
     def _fetch_from(self, hosts: set[_Host]) -> None:
+        now_s = time.monotonic()
+        self._wanted_s.update(dict.fromkeys(hosts, now_s))
         for host in self._fetches.keys() - hosts:
-            self._fetches.pop(host).cancel()
+            if not hosts or now_s > self._wanted_s[host] + _LINGER_S:
+                self._fetches.pop(host).cancel()
+                del self._wanted_s[host]
         for host in hosts - self._fetches.keys():
             self._fetches[host] = self._tasks.create_task(self._keep_fetching(host))
 
@@ -157,16 +168,16 @@ class _DigestPump:
         return times_us
 
     async def _keep_fetching(self, host: _Host) -> None:
-        after_us = 0
         while True:
+            after_us = self._fetched_through_us.get(host, 0)
             try:
                 gathered_us = {} if after_us else await self._gathering_times_us()
                 fetched = await self._switch.leader.fleet.fetch_digests(*host, after_us, gathered_us)
             except _PASSING_ERRORS:
                 await asyncio.sleep(_LOOK_AGAIN_S)
                 continue
-            after_us, count = fetched.through_us, sum(map(len, fetched.by_table.values()))
-            if count:
+            self._fetched_through_us[host] = fetched.through_us
+            if count := sum(map(len, fetched.by_table.values())):
                 for table, messages in fetched.by_table.items():
                     self._fetched.setdefault(table, []).extend(messages)
                 self._has_fetched.set()

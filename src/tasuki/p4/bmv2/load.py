@@ -33,7 +33,7 @@ from tasuki.p4.program import (
     is_added,
 )
 from tasuki.p4.replication.envelopes import envelope_bytes
-from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_replication
+from tasuki.p4.replication.rewriting import FieldLists, rewrite_replication
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.statements import Calculation, Learn, Literal
 
@@ -54,8 +54,7 @@ def load_program(
         externs.check(settings)
         program, field_lists, learn_lists = _read(raw, settings, externs)
         units = {name: externs.meters[name].type for name in externs.rated_meters(settings)}
-        if units or settings.digests or makes_copies(program, field_lists):
-            _refuse_reserved_names(program)
+        _refuse_reserved_names(program)
         program = rewrite_meters(program, units)
         if settings.digests:
             program = rewrite_digests(program, learn_lists, sorted(settings.digests))
