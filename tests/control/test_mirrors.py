@@ -60,3 +60,10 @@ def test_a_mirror_can_go_back_from_a_trial_and_start_afresh_after_a_failed_job()
     link.sent.update_to(trial.outline())  # This one never arrives.
     link.sent.forget()
     link.carry(trial)
+
+
+def test_a_mirror_knows_which_switches_are_down():
+    cluster = Scenario()
+    cluster.wiring.kill(switch := min(cluster.fabric.switches))
+    cluster.until(lambda: not cluster.situation.up(switch))
+    assert Link(cluster).carry(cluster.situation).observed.down.keys() == {switch}

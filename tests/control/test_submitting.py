@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
+import time
 from dataclasses import dataclass, replace
 from types import SimpleNamespace
 
@@ -10,6 +12,7 @@ import httpx
 import pytest
 
 from tasuki import p4
+from tasuki.control import entries
 from tasuki.control.builds import compile_version
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
@@ -21,6 +24,7 @@ from tasuki.control.workers import Workers
 from tasuki.digests import digest
 from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
+from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
 from tasuki.rollout import CompileJob, State, intent
@@ -421,3 +425,16 @@ async def mend_as_after_an_upgrade(app):
     writes.has_mended_keys = DeploymentWrites("old", Stored(Head(revision=1))).has_mended_keys
     await app.leader.entries.mend_old_rows()
     assert writes.has_mended_keys
+
+
+async def test_a_write_that_has_passed_its_trial_is_never_overtaken(app, monkeypatch):
+    await app.put(PLAIN.keys())
+    insert = [
+        Update(Verb.INSERT, TableEntry("routes", (p4.Masked(1, 0xFF),), calls=(p4.Call("route", (7,)),)))
+    ]
+    await app.leader.entries.write("app", insert, Write((), is_a_trial=True, claim="batch"))
+    hours = itertools.count(time.monotonic(), 3600)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="an atomic batch"):
+        patch.setattr(entries, "time", SimpleNamespace(monotonic=lambda: next(hours), time=time.time))
+        await app.leader.entries.write("app", insert, Write(()))
+    assert not (await app.leader.entries.write("app", insert, Write((), claim="batch"))).rejections

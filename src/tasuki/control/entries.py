@@ -54,7 +54,6 @@ LARGEST_INLINE_BYTES = 16 << 10
 _POLL_S = 0.005
 _OWED_IN_PASSING_S = 1.0
 """A write that finds more owed for those just before it waits again."""
-_LONGEST_CLAIM_S = writer.LONGEST_WAIT_S / 2
 _MEND_AGAIN_AFTER_S = 1.0
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
@@ -103,8 +102,8 @@ class Entries:
         self._byte_rates = ByteRates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._holds: set[str] = set()
-        self._claims: dict[str, tuple[str, float]] = {}
-        """By deployment, the claim of the write that others wait for, and until when."""
+        self._claims: dict[str, str] = {}
+        """By deployment, the claim of the write that others wait for."""
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._tickets = itertools.count()
         self._woken = asyncio.Event()
@@ -334,12 +333,11 @@ class Entries:
         self._holds.discard(deployment.id)
 
     def give_up_claim(self, deployment: str, claim: str) -> None:
-        if deployment in self._claims and self._claims[deployment][0] == claim:
+        if self._claims.get(deployment) == claim:
             del self._claims[deployment]
 
     def _is_held(self, deployment: Deployment, how: Write) -> bool:
-        claim, until_s = self._claims.get(deployment.id, (how.claim, 0.0))
-        return deployment.id in self._holds or (claim != how.claim and time.monotonic() < until_s)
+        return deployment.id in self._holds or self._claims.get(deployment.id, how.claim) != how.claim
 
     def oldest_version(self, deployment: str) -> int:
         """Return the oldest version that a write would have to fit."""
@@ -398,7 +396,7 @@ class Entries:
                     self._byte_rates.charge(payer, writes.written_bytes - bytes_before, time.monotonic())
                     self.give_up_claim(deployment.id, how.claim)
                     if how.claim and how.is_a_trial and not written.rejections:
-                        self._claims[deployment.id] = how.claim, time.monotonic() + _LONGEST_CLAIM_S
+                        self._claims[deployment.id] = how.claim
                     break
         is_all_rejected = written.rejections and (how.atomic or len(written.rejections) == len(updates))
         has_changed_nothing = how.is_a_trial or is_all_rejected
@@ -414,7 +412,9 @@ class Entries:
             if self._has_ended:
                 raise DeposedError("This orchestrator no longer leads.")
             if time.monotonic() > deadline_s:
-                raise UnavailableError("Nothing is written yet: it waits for an undo, or for a switch.")
+                raise UnavailableError(
+                    "Nothing is written yet: it waits for an undo, an atomic batch or a switch."
+                )
             await asyncio.sleep(_POLL_S)
         if self.frozen:
             raise UnavailableError(self.frozen)

@@ -150,5 +150,5 @@ class Mirror:
         state.serial = update.serial
         self._state, self._reports = state, reports
         self._memory.faults.clear()
-        observed = Observed(reports, update.down)
+        observed = Observed(reports=reports, down=update.down)
         return Situation(self._network, state, observed, update.now_s, update.policy, self._memory)

@@ -26,7 +26,7 @@ _KEPT_OUTLINES = 1 << 15
 _KEPT_DETOURS = 1024
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class Observed:
     """What one leader has heard from the nodes, at one instant.
 
@@ -87,7 +87,7 @@ class Observed:
         known = known_while(self.pipelines, self.pipelines)
         if Observed not in known:
             known[Observed] = {node: _outline_of_report(each.pipeline) for node, each in self.reports.items()}
-        return Observed(known[Observed], down=self.down, pipelines=self.pipelines)
+        return Observed(reports=known[Observed], down=self.down, pipelines=self.pipelines)
 
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""

@@ -78,7 +78,7 @@ class Write:
     """Its request goes on to set counters or registers."""
     is_a_trial: bool = False
     claim: str = ""
-    """A trial that passes has other writes wait a while, for the one with the same claim."""
+    """A trial that passes has other writes wait for the one with the same claim."""
 
 
 @dataclass(frozen=True, slots=True)
