@@ -113,7 +113,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
-- [Another deployment's detour keeps a copy waiting for ever](bug-anothers-detour-keeps-a-copy-waiting.md)
 - [Clearing millions of counters is one step of the leader](bug-clearing-millions-of-counters.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
@@ -186,6 +185,7 @@ Some of these name a part that is still open.
 - [A multicast group was answered OK and thrown away](bug-an-unused-group-was-thrown-away.md)
 - [A negative argument took switches down](bug-a-negative-argument-took-switches-down.md)
 - [A new deployment got packets that were sent before it existed](bug-a-new-deployment-got-earlier-packets.md)
+- [A new leader did not recognise a stored step](bug-anothers-detour-keeps-a-copy-waiting.md)
 - [A new leader passed on an old sweep](bug-a-new-leader-passed-on-an-old-sweep.md)
 - [A new leader showed a silent rack's old counts as fresh](bug-a-new-leader-took-old-counts-for-fresh.md)
 - [A new primary lost its first packet-in](bug-a-new-primary-lost-its-first-packet-in.md)

@@ -1,10 +1,14 @@
-# Open: another deployment's detour keeps a copy waiting for ever
+# A new leader did not recognise a stored step
 
-**Seen.** Found by the independent review of rollouts in 0.3.0, as seed 1300103 of `tests.simulator --copies`. It passed for a while, and fails again
-at 9a62141. Once all faults have ended, deployment a waits for s02 to drain: the detour of b needs 5.6 Mbit/s of a link that has 5.0 free.
+**Seen.** The independent review of rollouts in 0.3.0 found seed 1300103 of `tests.simulator --copies`. Once all faults had ended,
+deployment a waited for good for s02 to drain, since no detour of b was found.
 
-**Cause.** Untraced. It resembles [a spare copy that never loads](bug-a-spare-copy-never-loads-on-tight-links.md), but the traffic in the way is another's.
+**Cause.** The schedule had that detour, under a digest of b's chain. The simulator declares 1000 packets a second, and the store gives back
+1000.0, so each later leader computed another digest and ignored the schedule. The API makes every rate a float, so no real cluster was
+affected. But the simulator had never tried a schedule across a change of leader.
 
-**Fix.** None tried. It needs a scenario that is built by hand first.
+**Fix.** The digest is of floats. The seed's history shifts with that. In its old history, s02 is loaded as soon as the step is recognised.
 
-**Test.** `test_a_copy_is_loaded_though_anothers_detour_is_tight` in `tests/simulator/test_copies.py` is expected to fail.
+**Test.** `test_a_step_that_a_failure_has_put_off…` in `tests/rollout/test_schedules.py`.
+
+**Cost.** None.

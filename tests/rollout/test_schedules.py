@@ -113,6 +113,18 @@ def test_a_planner_that_finds_no_detour_lays_the_one_that_was_rehearsed(has_a_ne
     assert not (cluster.leader.state.steps or cluster.leader.state.resting)
 
 
+def test_a_step_that_a_failure_has_put_off_is_laid_by_a_leader_that_knows_it_only_from_the_store():
+    cluster = with_two_that_may_cross_m()
+    cluster.nodes_failed = True
+    cluster.wiring.kill("x")
+    cluster.wait(3)
+    assert isinstance(submit(cluster, an_edit_that_needs_m(cluster)), Receipt)
+    cluster.leader = UnluckyLeader(cluster)
+    searches_in_vain(cluster)
+    cluster.wiring.start("x")
+    cluster.until(lambda: cluster.deployment("w").live_version)
+
+
 def test_the_schedule_allows_for_a_later_version_that_was_stored_first():
     cluster = with_two_that_may_cross_m()
     searches_in_vain(cluster)

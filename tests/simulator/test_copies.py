@@ -58,7 +58,6 @@ def test_the_checks_notice_a_leader_that_forgets_the_copies_which_a_failed_switc
         run_stormy_seeds()
 
 
-@pytest.mark.xfail(reason="A switch is never drained for one deployment, since another's detour has no room.")
 def test_a_copy_is_loaded_though_anothers_detour_is_tight():
     """Any change can shift this history, so that it passes proves nothing."""
     CopyingWorld.of(1300103).run()

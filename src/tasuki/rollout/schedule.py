@@ -96,9 +96,11 @@ def _shape_of(chain: Chain) -> str:
     """Name all of a chain that its routes and their load depend on. An edit of entries leaves that alone."""
     segments = [(segment.id, segment.registers) for segment in chain.segments]
     ports = [(port.port, port.endpoint) for port in chain.service.ports]
-    return digest(
-        msgspec.msgpack.encode((segments, ports, chain.service.demand, chain.metadata_bytes, chain.passes))
-    )
+    # The store gives back 1000.0 for 1000, and a new leader must come to the same name.
+    demand = [
+        replace(each, pps=float(each.pps), fan_out=float(each.fan_out)) for each in chain.service.demand
+    ]
+    return digest(msgspec.msgpack.encode((segments, ports, demand, chain.metadata_bytes, chain.passes)))
 
 
 def usable(known: Iterable[ExplicitRoutes], job: RouteJob, fabric: Fabric) -> list[ExplicitRoutes]:
