@@ -63,6 +63,16 @@ async def test_routers_give_the_planners_own_routes_and_return_when_they_are_kil
         assert await workers.route(batch) == expected
 
 
+async def test_jobs_that_are_running_or_waiting_when_the_workers_are_replaced_end_with_an_answer():
+    workers = Workers(detours(30)[0].fabric, preload=[], splitters=2)
+    jobs = [asyncio.create_task(workers.run(partial(time.sleep, 1), None)) for _ in range(5)]
+    await asyncio.sleep(0)
+    workers.close()
+    async with asyncio.timeout(30):
+        outcomes = await asyncio.gather(*jobs, return_exceptions=True)
+    assert all(isinstance(outcome, UnavailableError) for outcome in outcomes)
+
+
 async def test_a_job_that_kills_its_worker_fails_no_other():
     with contextlib.closing(Workers(detours(30)[0].fabric, preload=[], splitters=2)) as workers:
         bystander = asyncio.create_task(workers.run(partial(time.sleep, 1), "a"))

@@ -116,6 +116,31 @@ def test_a_switch_that_the_same_change_leaves_as_the_only_way_cannot_get_another
     assert cluster.leader.state.topology is None
 
 
+def with_a_larger(made: Fabric, switch: str) -> Fabric:
+    larger = replace(made.switches[switch], model=replace(MODEL, name="larger", stages=4))
+    return replace(made, switches={**made.switches, switch: larger})
+
+
+@pytest.mark.parametrize(
+    ("links", "programmable", "code"),
+    [("wm9 me9 ws9 se9", "m", "no_path"), ("wm9 me9 ws1 se1", "w", "link_capacity")],
+    ids=["an only copy", "a thin detour"],
+)
+def test_a_switch_that_could_never_be_drained_cannot_get_another_model(links, programmable, code):
+    cluster = Refit(fabric(links, programmable, from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", copies=1)
+    reason = cluster.ask_for(with_a_larger(cluster.fabric, "m")).reasons[0]
+    assert (reason.code, reason.subjects) == (code, ("m",))
+    assert cluster.leader.state.topology is None
+
+
+def test_the_host_of_an_only_copy_gets_another_model_if_the_same_change_adds_a_switch_for_that_copy():
+    cluster = Refit(fabric("wm9 me9", "m", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", copies=1)
+    cluster.change_to(with_a_larger(fabric("wm9 me9 ws9 se9", "ms", from_rack="w", to_rack="e"), "m"))
+    cluster.expect_nothing_lost()
+
+
 def test_an_edit_must_fit_the_fabric_that_is_coming(cluster):
     spare = Endpoint("spare", ("pod0-leaf0", "pod1-leaf0"))
     cluster.change_to(replace(cluster.fabric, endpoints={**cluster.fabric.endpoints, "spare": spare}))

@@ -25,6 +25,7 @@ import structlog
 from tasuki import priorities
 from tasuki.control.mirrors import Mirror, Sent, Update
 from tasuki.control.worker import Worker, WorkerLostError
+from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.place import Network, NoRoom, RoomMade, Routing
 from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, Situation, SituationJob
@@ -80,6 +81,7 @@ class Workers:
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
         )
         self._prompt_tenants: set[str] = set()
+        self._is_closed = False
         self._start_up_to("prompt split", self._prompt_splitters)
         self._start_up_to("split", min(_FEWEST_READY, self.splitters) - self._prompt_splitters)
         self._start_up_to("place", min(_FEWEST_READY, self._placers))
@@ -99,6 +101,8 @@ class Workers:
         return len(self._idle["route"])
 
     def close(self) -> None:
+        """End every job, and each later one. Their callers may be requests, which outlive the workers."""
+        self._is_closed = True
         for task in self._tasks:
             task.cancel()
         for member in self._members:
@@ -169,17 +173,21 @@ class Workers:
         self, name: str, turn: asyncio.Semaphore, work: Callable[[], Awaitable[Result]]
     ) -> Result:
         async def timed() -> Result:
-            try:
-                began_s = time.monotonic()
-                result = await work()
-                log.info("solved", job=name, took_s=round(time.monotonic() - began_s, 3))
-                return result
-            finally:
-                turn.release()
+            began_s = time.monotonic()
+            result = await work()
+            log.info("solved", job=name, took_s=round(time.monotonic() - began_s, 3))
+            return result
 
         await turn.acquire()
+        job = self._background(timed())
         # The worker and the turn stay taken until the job has ended, even if its caller gives up.
-        return await asyncio.shield(self._background(timed()))
+        job.add_done_callback(lambda _: turn.release())
+        if self._is_closed:
+            job.cancel()
+        await asyncio.wait([job])
+        if job.cancelled():
+            raise UnavailableError("The leader's workers were replaced. Nothing has changed. Send it again.")
+        return job.result()
 
     async def _run_on_mirror(self, member: _Member, job: SituationJob) -> Any:
         try:
@@ -225,7 +233,7 @@ class Workers:
 
     def _start_up_to(self, kind: Kind, count: int) -> None:
         first_job = _prepare if kind in ("place", "route") else os.getpid
-        for _ in range(count - self._alive[kind]):
+        for _ in range(0 if self._is_closed else count - self._alive[kind]):
             self._background(self._run_on(self._new_member(kind), first_job))
 
     async def _start_all_later(self) -> None:

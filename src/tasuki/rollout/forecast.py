@@ -82,20 +82,7 @@ def forecast_drain(
     present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool
 ) -> Procedure[DrainForecast]:
     """Move the copies and claim the switches, with the real placer, rehearsal and planner."""
-    asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
-    draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
-    moved, stuck = set[str](), {}
-    for key, move in wanted_moves(draft).items():
-        deployment = draft.state.deployments[key]
-        if deployment.name in moved:
-            continue  # It has made room for another.
-        outcome = yield from _suppose_move(draft, deployment, move)
-        if isinstance(outcome, Refusal):
-            stuck[deployment.name] = outcome.reasons
-            draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
-        else:
-            moved.update(outcome)
-
+    draft, moved, stuck = yield from suppose_vacated(present, name, names, allow_drops=allow_drops)
     state = (yield from switches.claim(draft)).state
     drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
     stranded = {}
@@ -110,6 +97,26 @@ def forecast_drain(
         stuck=stuck,
         stranded=stranded,
     )
+
+
+def suppose_vacated(
+    present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool = False
+) -> Procedure[tuple[Situation, set[str], Reasons]]:
+    """Return a draft in which copies have left these switches, those who moved, and those who could not."""
+    asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
+    draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
+    moved, stuck = set[str](), {}
+    for key, move in wanted_moves(draft).items():
+        deployment = draft.state.deployments[key]
+        if deployment.name in moved:
+            continue  # It has made room for another.
+        outcome = yield from _suppose_move(draft, deployment, move)
+        if isinstance(outcome, Refusal):
+            stuck[deployment.name] = outcome.reasons
+            draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
+        else:
+            moved.update(outcome)
+    return draft, moved, stuck
 
 
 def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Procedure[list[str] | Refusal]:

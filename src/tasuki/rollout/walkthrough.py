@@ -159,6 +159,14 @@ class Walkthrough:
     def healed_routes(self, deployment: str, release: Release) -> Routing:
         return self._routes_at_rest(deployment, release, self._hosts_at_rest(deployment, release))
 
+    def harm_of_draining(self, switch: str) -> tuple[Reason, ...]:
+        """Say why the releases that serve could not all go round a switch for a moment."""
+        serving = []
+        for name, postures in self._postures.items():
+            if self._state.deployments[name].serving is not None:
+                serving += postures[:1]
+        return self._drain(switch, serving, self._room)
+
     def schedule(self) -> Schedule:
         """Return the routes of all that has been walked through, unless no search could go wrong."""
         resting: dict[str, tuple[ExplicitRoutes, ...]] = defaultdict(tuple)

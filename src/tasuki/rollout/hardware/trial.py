@@ -8,43 +8,62 @@ Nor may it leave an acknowledged version with no way to go live. The unfinished 
 trial, those that began during it when it is stored, and later ones before their own acknowledgement.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
+from typing import Any
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import View
-from tasuki.rollout import intent, rehearsal, rest
+from tasuki.rollout import forecast, intent, rehearsal, rest
 from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.indexed import IndexedTable
-from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here, until
+from tasuki.rollout.jobs import (
+    CallJob,
+    Compiled,
+    CompileJob,
+    ForJob,
+    Procedure,
+    RouteJob,
+    commit,
+    run_here,
+    until,
+)
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State
 from tasuki.rollout.upkeep import wanted_moves
-from tasuki.rollout.walkthrough import unfinished
+from tasuki.rollout.walkthrough import Walkthrough, unfinished
 from tasuki.split import Limits
 
 _MOST_TRIALS = 4
+_MOST_RESTARTS_TRIED = 100
+"""Each may need every deployment routed. The switches that matter most are tried."""
+
+_Splits = Sequence[tuple[CompileJob, Compiled | Refusal]]
+"""What came of the splits that a trial has asked for. Its worker cannot read their programs."""
 
 
 @dataclass(frozen=True, slots=True)
 class Verdict:
     """Who would be `moved`, and the flaws that their new placements would have. With `reasons` it fails.
 
-    `to_split` are the deployments that lacked room on smaller switches, with limits for another split.
+    `to_split` are the deployments that lacked room on smaller switches, with limits for another split. A
+    trial that `awaits` a split has not ended, and is to be repeated with its outcome.
     """
 
     moved: tuple[str, ...] = ()
     warnings: tuple[Reason, ...] = ()
     reasons: tuple[Reason, ...] = ()
     to_split: Mapping[str, Limits] = field(default_factory=dict)
+    awaits: CompileJob | None = None
 
 
 def try_and_commit(
@@ -106,6 +125,11 @@ def _try_once(
                 compiled.build if isinstance(compiled, Compiled) else needed.target(deployment).build
             )
         verdict = yield ForJob(CallJob(partial(attempt, builds)))
+    splits: _Splits = ()
+    while job := verdict.awaits:
+        split = yield from admission.compile(job, None)
+        splits = (*splits, (job, replace(split, blobs={}) if isinstance(split, Compiled) else split))
+        verdict = yield ForJob(CallJob(partial(attempt, builds, splits)))
     if dry or verdict.reasons:
         return verdict
 
@@ -140,6 +164,7 @@ def _try(
     now_s: float,
     policy: Policy,
     builds: Mapping[str, Build],
+    splits: _Splits = (),
 ) -> Verdict:
     before = Situation(Network(present), state, observed, now_s, policy)
     draft = _under_way(state, observed, now_s, policy)
@@ -152,7 +177,60 @@ def _try(
             reasons += _about(deployment, _harm_to(deployment.id, before, draft)[:1])
     if not reasons and (refusal := rehearsal.rehearse_change(before, draft, state.releases.keys())):
         reasons += refusal.reasons
-    return replace(verdict, reasons=tuple(reasons))
+    # An undo restarts only those that have restarted once, and must not be refused for the others.
+    is_new = state.topology and state.topology.change and not state.topology.is_under_way
+    if reasons or not is_new:
+        return replace(verdict, reasons=tuple(reasons))
+    outcome = _run_with(splits, _cannot_restart(draft), draft.network)
+    return Verdict(awaits=outcome) if isinstance(outcome, CompileJob) else replace(verdict, reasons=outcome)
+
+
+def _run_with(
+    splits: _Splits, procedure: Procedure[tuple[Reason, ...]], network: Network
+) -> tuple[Reason, ...] | CompileJob:
+    """Run a procedure here, until it ends or asks for a split that is not among these."""
+    outcome = None
+    while True:
+        try:
+            wait: Any = procedure.send(outcome)
+        except StopIteration as stop:
+            reasons: tuple[Reason, ...] = stop.value
+            return reasons
+        if not isinstance(job := wait.job, CompileJob):
+            outcome = job.run(network)
+        elif (outcome := next((split for asked, split in splits if asked == job), None)) is None:
+            return job
+
+
+def _cannot_restart(draft: Situation) -> Procedure[tuple[Reason, ...]]:
+    """Say why a switch that changes its model could not be drained at rest, even with its copies moved."""
+    remodelled = set(changes.topology_of(draft).difference.remodelled) - draft.state.under_maintenance()
+    if not remodelled:
+        return ()
+    calm, granted = rest.at_rest(draft), rehearsal.granted_switches(draft)
+    walkthrough = Walkthrough(calm, granted)
+    for switch in _most_needed_first(calm.state, remodelled)[:_MOST_RESTARTS_TRIED]:
+        if not walkthrough.harm_of_draining(switch):
+            continue
+        vacated, _, stuck = yield from forecast.suppose_vacated(calm, "trial of a restart", (switch,))
+        if harms := Walkthrough(vacated, granted).harm_of_draining(switch):
+            message = f"{switch} must restart to change its model, and cannot be drained. {harms[0].message}"
+            remedy = "Add room beside it first, in a change of its own."
+            reasons = [Reason(harms[0].code, message, subjects=(switch,), remedy=remedy)]
+            for name, why in stuck.items():
+                reasons.append(replace(why[0], message=f"{name} cannot move. {why[0].message}"))
+            return tuple(reasons)
+    return ()
+
+
+def _most_needed_first(state: State, switches: set[str]) -> list[str]:
+    """Order switches: the hosts of only copies first, and then by the traffic that they carry."""
+    only_hosts, carried_mbps = set(), defaultdict[str, float](float)
+    for release in state.releases.values():
+        only_hosts.update(copies[0].switch for copies in release.placement.copies if len(copies) == 1)
+        for (switch, _), mbps in release.placement.load.items():
+            carried_mbps[switch] += mbps
+    return sorted(switches, key=lambda name: (name not in only_hosts, -carried_mbps[name], name))
 
 
 def _harm_to(deployment: str, before: Situation, draft: Situation) -> tuple[Reason, ...]:
