@@ -2,6 +2,8 @@
 
 from array import array
 
+import pytest
+
 from tasuki.emulator.datapath import Rate
 from tasuki.emulator.node.capacity import DEEP_QUEUE_S, FULL_BYTES, Backlog, capacity_of
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, Limit, Policer
@@ -39,6 +41,25 @@ def test_a_queue_that_drains_limits_only_excess_however_deep_it_is():
 
 def test_a_queue_that_goes_on_growing_limits_its_deployment():
     assert worst_complaints(Outbox(), 200, arriving=1.5)["large", Severity.STANDING] > LONG_OVERLOAD_S
+
+
+@pytest.mark.parametrize("times_the_link", [1.5, 4, 8])
+def test_the_queue_of_a_lasting_overload_is_worked_off_and_the_link_stays_full(times_the_link):
+    """A drain waits for all that is queued. A piece is 25 packets, and the link takes 100 a second."""
+    capacity, piece = capacity_of(20, 1), Batch(bytes(25_000), TENTH_OF_A_SECOND.origins)
+    outbox, backlog, policer = Outbox(), Backlog(), Policer("large", Rate(1, 1), Rate(1, 1))
+    limit, offered_pps, owed_pieces, carried = policer.limits[0], 2500 * times_the_link, 0.0, 0
+    for tenth in range(1800):
+        limit.admitted_pps = min(offered_pps, limit.pps or offered_pps)
+        limit.has_shed = limit.admitted_pps < offered_pps
+        pieces, owed_pieces = divmod(owed_pieces + limit.admitted_pps / 250, 1)
+        for _ in range(int(pieces)):
+            outbox.put("large", piece)
+        carried += len(outbox.take(capacity.bytes_per_s / 10))
+        stood_s = {each.severity: each.stood_s for each in backlog.look(outbox, capacity, tenth / 10)}
+        policer.step(stood_s.get(Severity.STANDING, 0), is_full=Severity.FULL in stood_s)
+    assert outbox.size_bytes / capacity.bytes_per_s < 1.5 * DEEP_QUEUE_S
+    assert carried == 18_000
 
 
 def test_only_those_who_fill_a_links_memory_are_stopped():

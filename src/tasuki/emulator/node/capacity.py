@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from tasuki.emulator.node.policing import LONG_OVERLOAD_S
 from tasuki.forwarding import Outbox
 from tasuki.wire.overload import Severity
 
@@ -18,6 +19,8 @@ MOST_QUEUED_BYTES = 2 * FULL_BYTES
 LONG_QUEUE_S, DEEP_QUEUE_S = 0.5, 5.0
 """In the link's own time: the queues from which a deployment's excess is limited, and then all it sends."""
 GROWTH_WINDOW_S = 1.0
+_LEAST_DRAINING_SHARE = 0.5
+"""Of the link's rate. A deep queue that is only kept from growing would hold up every drain for as long."""
 _LOOK_EVERY_S = 0.08
 
 
@@ -56,17 +59,22 @@ class Complaint(NamedTuple):
 
 @dataclass(slots=True)
 class _LongQueue:
-    """`size_bytes` is what it held when it was last measured."""
+    """`size_bytes` is what it held when it was last measured.
+
+    Once it `is_overload`, its ports are limited. It then counts as growing unless it shrinks fast enough.
+    """
 
     since: float
     measured_at: float
     size_bytes: int
     growing_since: float = math.inf
+    is_overload: bool = False
 
-    def measure(self, size_bytes: int, now: float) -> None:
+    def measure(self, size_bytes: int, bytes_per_s: float, now: float) -> None:
         if now - self.measured_at < GROWTH_WINDOW_S:
             return
-        has_grown = size_bytes > self.size_bytes
+        due_bytes = _LEAST_DRAINING_SHARE * bytes_per_s * (now - self.measured_at) if self.is_overload else 0
+        has_grown = size_bytes > self.size_bytes - due_bytes
         self.growing_since = min(self.growing_since, self.measured_at) if has_grown else math.inf
         self.measured_at, self.size_bytes = now, size_bytes
 
@@ -95,11 +103,14 @@ class Backlog:
             if size_bytes < long_bytes and not is_full:
                 continue
             queue = self._long[deployment] = earlier.get(deployment) or _LongQueue(now, now, size_bytes)
-            queue.measure(size_bytes, now)
+            queue.measure(size_bytes, capacity.bytes_per_s, now)
             if is_full:
                 complaints.append(Complaint(deployment, Severity.FULL, _LOOK_EVERY_S))
             elif now > queue.since:
                 complaints.append(Complaint(deployment, Severity.EXCESS, now - queue.since))
             if now > queue.growing_since and size_bytes >= DEEP_QUEUE_S * capacity.bytes_per_s:
                 complaints.append(Complaint(deployment, Severity.STANDING, now - queue.growing_since))
+                queue.is_overload |= now - queue.growing_since >= LONG_OVERLOAD_S
+            elif size_bytes < DEEP_QUEUE_S * capacity.bytes_per_s:
+                queue.is_overload = False
         return complaints
