@@ -59,3 +59,15 @@ def test_an_edit_is_refused_if_the_only_detour_lacks_route_entries():
     deploy_on(cluster, "h", cluster.build("a", "x", blocks=9, racks=(0, 1) * 12, copies=1), avoid="t")
     [reason] = cluster.submit("z", "x", copies=1).reasons
     assert (reason.code, reason.subjects) == ("route_entries", ("m", "t"))
+
+
+def test_the_bypasses_of_a_repair_leave_entries_for_the_next_generation():
+    """On t, the ports need 4 entries, and 7 once w is dead. Bypasses round m would take 6 more."""
+    made = fabric("wh99 vt99 hm99 me99 ht99 te99", "h", a_rack="wv", b_rack="e", c_rack="t")
+    cluster, racks = Scenario(with_entries(made, t=18)), (0, 1, 1, 1, 2, 2)
+    deploy_on(cluster, "h", cluster.build("a", "x", racks=racks, copies=1))
+    hit = cluster.leader.state.current("a")
+    kill_for_good(cluster, "w")
+    cluster.until(lambda: cluster.leader.state.generations_of("a")[0].number > hit.number)
+    assert cluster.submit("a", "x", racks=racks, copies=1, entries="new") is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)

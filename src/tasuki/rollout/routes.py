@@ -594,8 +594,7 @@ class Router:
         while True:
             first_tags = _allocate_tags(situation, deployment, routing)
             shortages = first_tags.reasons if isinstance(first_tags, Refusal) else ()
-            if not job.is_urgent:
-                shortages += unreserved_entries(situation, deployment, release, routing)
+            shortages += unreserved_entries(situation, deployment, release, routing)
             full = job.without_bypasses.union(reason.subjects[0] for reason in shortages)
             if full == job.without_bypasses:
                 break
