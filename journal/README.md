@@ -108,7 +108,6 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
-- [A slow leader may never finish an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
@@ -130,6 +129,7 @@ Some of these name a part that is still open.
 - [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
 - [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
 - [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
+- [A change of model was accepted, and never ended](bug-a-change-of-model-never-ended.md)
 - [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
 - [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)
 - [A closed relay kept its stream](bug-a-closed-relay-kept-its-stream.md)
@@ -152,6 +152,7 @@ Some of these name a part that is still open.
 - [A drain with no fault changed a register, some time after a partition](bug-drain-changes-register.md)
 - [A drain with no leave to drop cut flows off for good](bug-a-drain-without-leave-kept-dropping.md)
 - [A drain's dry run foretold wrongly](bug-a-drains-dry-run-foretold-wrongly.md)
+- [A drain's dry run ignored its links](bug-a-drains-dry-run-ignored-its-links.md)
 - [A drained link made a false proof](bug-a-drained-link-made-a-false-proof.md)
 - [A dry run refused writes](bug-a-dry-run-refused-writes.md)
 - [A failed atomic batch made a version](bug-a-failed-atomic-batch-made-a-version.md)
@@ -170,6 +171,7 @@ Some of these name a part that is still open.
 - [A late switch dropped what it caught up on](bug-a-late-switch-dropped-what-it-caught-up-on.md)
 - [A leader that reached no controller kept the lead](bug-a-leader-with-no-controller-kept-the-lead.md)
 - [A leave to drop that was withdrawn during a stop still stood](bug-a-leave-withdrawn-in-a-stop-stood.md)
+- [A link's drain failed requests with a bare 500](bug-a-links-drain-failed-requests-with-500.md)
 - [A link's drain left an acknowledged edit with no way to go live](bug-a-links-drain-stranded-an-edit.md)
 - [A local user was sent a switch's credential](bug-a-stranger-got-a-switchs-credential.md)
 - [A local user was sent the operator's token](bug-a-stranger-got-the-operators-token.md)
@@ -199,6 +201,7 @@ Some of these name a part that is still open.
 - [A paused rack lost a live port's packets, if its VNI had had another user](bug-a-paused-rack-lost-a-live-ports-packets.md)
 - [A paused tenant's route entries were reserved by nobody](bug-a-paused-tenants-entries-were-unreserved.md)
 - [A paused version kept the one that serves from being rebuilt](bug-a-paused-version-kept-the-serving-one-down.md)
+- [A placement lost race after race for room](bug-a-placement-lost-every-race.md)
 - [A planned stop did not count what a rack kept for a port that had yet to open](bug-stop-loses-strays.md)
 - [A planned stop or a restore forgot what served](bug-stop-forgets-what-served.md)
 - [A planned stop was skipped while the only orchestrator restarted](bug-a-stop-was-skipped-while-the-orchestrator-restarted.md)
@@ -215,6 +218,7 @@ Some of these name a part that is still open.
 - [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)
 - [A relay held too much, and could stop a controller that only sends](bug-a-relay-held-too-many-packets.md)
 - [A release that was stuck was split again only once](bug-a-stuck-release-was-split-again-only-once.md)
+- [A repair took the route entries of the next generation](bug-a-repair-took-the-next-generations-entries.md)
 - [A repeat of what had been applied got 422](bug-a-repeat-was-turned-down.md)
 - [A repeated commit ended a later pause](bug-a-repeated-commit-ended-a-pause.md)
 - [A repeated deletion removed the next deployment of that name](bug-repeated-delete.md)
@@ -237,6 +241,7 @@ Some of these name a part that is still open.
 - [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
 - [A silent peer delayed the news that nodes were down](bug-a-silent-peer-delayed-news-of-nodes.md)
 - [A silent store member or orchestrator showed as down only after 8 s](bug-a-silent-store-member-showed-after-8-s.md)
+- [A slow leader never finished an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [A slow planned stop lost every tenant's registers](bug-slow-stop-loses-registers.md)
 - [A slow program within its demand starved its switch](bug-a-slow-program-starved-its-switch.md)
 - [A spare switch caused a refusal](bug-a-spare-switch-caused-a-refusal.md)

@@ -45,5 +45,9 @@ class UnavailableError(TasukiError):
     """Nobody is at fault and the outcome is unknown: try again."""
 
 
+class TooLateError(UnavailableError):
+    """The request's time ran out before it was decided, and it will not be applied."""
+
+
 class DeposedError(UnavailableError):
     """This process no longer leads. Whether its last write took effect is for the next leader to find."""

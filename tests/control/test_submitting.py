@@ -51,11 +51,11 @@ class HeldWorkers(Workers):
 
     def __init__(self) -> None:
         super().__init__(FABRIC, preload=[], splitters=2)
-        self.holds, self.held = False, 0
+        self.holds, self.held, self.compiles = False, 0, 0
 
     async def run(self, job, tenant, **options):
         if getattr(job, "func", None) is compile_version:
-            self.held += 1
+            self.held, self.compiles = self.held + 1, self.compiles + 1
             await until(lambda: not self.holds)
             self.held -= 1
         return await super().run(job, tenant, **options)
@@ -388,6 +388,19 @@ async def test_a_repeat_counts_the_racing_writes_that_a_leader_died_before_notin
     await app.leader.change(lambda now: intent.note_discarded_writes(now, "app", "k", 0))
     assert first["discarded_writes"] == 1
     assert (await app.put(NO_OLD_RULE.keys(), key="k")).json() == first
+
+
+@pytest.mark.parametrize("version", [1, 2])
+async def test_the_repeat_of_an_edit_that_ran_out_of_time_is_not_compiled_again(app, version):
+    if version > 1:
+        await app.put(PLAIN.keys())
+    first = await app.begin(app.put(NO_OLD_RULE.keys()))
+    deadlines_s = app.leader._reconciler._deadlines_s
+    deadlines_s.update(dict.fromkeys(deadlines_s, 0.0))
+    assert (await first).status_code == 503
+    app.go_on()
+    assert (await app.put(NO_OLD_RULE.keys())).json()["version"] == version
+    assert app.leader.workers.compiles == version
 
 
 async def test_a_version_that_has_kept_settings_is_read_as_it_was_submitted(app):

@@ -79,6 +79,22 @@ def test_versions_that_are_rehearsed_side_by_side_do_not_count_on_the_same_room(
     assert all(isinstance(cluster.answer(ticket), Receipt) for ticket in tickets)
 
 
+def test_a_slow_placement_does_not_lose_every_race_for_room_to_quicker_ones():
+    """While `a` is being placed, another always comes and wants the same switch: the nearest that is free."""
+    cluster = Scenario(fabric("wa99 wp99 pb99 wq99 qr99 rc99 ws99 st99 tu99 ud99", "abcd", only_rack="w"))
+    cluster.send_packets = lambda: None
+    slow = SlowJobs(cluster, lambda job: isinstance(job, SituationJob) and job.work.args[:1] == ("a",))
+    is_slow, ticket = slow.is_slow, cluster.send_version("a", cluster.build("a", "x", blocks=9, copies=1))
+    for rival in "bcde":
+        cluster.until(lambda: slow.held or ticket in cluster.leader.answers)
+        cluster.send_version(rival, cluster.build(rival, "x", blocks=9, copies=1))
+        cluster.wait(1)
+        slow.finish()
+        slow.is_slow = is_slow
+    slow.finish()
+    assert isinstance(cluster.answer(ticket), Receipt)
+
+
 def test_a_version_is_rehearsed_again_if_a_drain_has_taken_its_detour_meanwhile():
     cluster = with_a_thin_detour("hd9 de9")
     slow = SlowJobs(cluster, is_a_rehearsal)

@@ -19,12 +19,7 @@ def deploy_on(cluster: Scenario, name: str, switch: str, blocks: int) -> None:
     cluster.settle()
 
 
-@pytest.mark.xfail(
-    reason="A version that flips without a spare copy adds its own load to the detour that would load it.",
-    raises=BrokenPromiseError,
-    strict=True,
-)
-def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_that_is_over():
+def live_without_a_spare() -> Scenario:
     """The way round m, by s, has room for `a` alone. That was enough when `b` was admitted."""
     cluster = Scenario(fabric("wg9 gm9 me9 gs3 st3 te3 gz9 zy9 ym9", "zym", from_rack="w", to_rack="e"))
     deploy_on(cluster, "a", "z", blocks=9)
@@ -33,7 +28,23 @@ def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_that_is_over():
     cluster.wiring.kill("s")
     cluster.until(lambda: is_live(cluster, "b"), within_s=60)
     cluster.wiring.start("s")
-    cluster.settle()
+    return cluster
+
+
+@pytest.mark.xfail(
+    reason="A version that flips without a spare copy adds its own load to the detour that would load it.",
+    raises=BrokenPromiseError,
+    strict=True,
+)
+def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_that_is_over():
+    live_without_a_spare().settle()
+
+
+def test_such_a_spare_is_loaded_as_soon_as_the_other_copy_dies():
+    cluster = live_without_a_spare()
+    cluster.wait(10)
+    cluster.wiring.kill("y")
+    cluster.until(lambda: cluster.leader.state.current("b").hosts == (("m",),), within_s=3)
 
 
 def slow_down(cluster: Scenario, switch: str, neighbour: str) -> None:

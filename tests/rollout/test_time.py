@@ -56,7 +56,6 @@ def test_a_step_that_waits_long_for_a_worker_holds_up_no_request():
     cluster.until(lambda: cluster.deployment("a").live_version == 2)
 
 
-@pytest.mark.xfail(reason="What was worked out for a request is thrown away at its deadline.", strict=True)
 def test_an_edit_that_fits_gets_through_a_slow_leader_if_it_is_sent_again():
     """Splitting, placing and rehearsing each take two fifths of the time that a request has."""
     cluster = Scenario(policy=replace(DEFAULT_POLICY, answer_within_s=2.5))

@@ -21,14 +21,14 @@ from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
-from tasuki.control.repeats import SharedAnswers
+from tasuki.control.repeats import Compilations, KeptCompilations, SharedAnswers
 from tasuki.control.request import Request, read_request
 from tasuki.control.saving import Checkpoints, read_cells
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
-from tasuki.errors import DeposedError, NotFoundError, UnavailableError
+from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
@@ -96,6 +96,7 @@ class _Ticket:
     document: Document | None = None
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     solving: asyncio.Task[None] | None = None
+    compilations: Compilations = field(default_factory=Compilations)
 
 
 class Leader:
@@ -149,6 +150,7 @@ class Leader:
         self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._edits: set[asyncio.Task[Any]] = set()
         self.repeats = SharedAnswers()
+        self._for_repeats = KeptCompilations(self._reconciler.policy.repeat_within_s)
         self.entries: Entries = Entries(
             term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
         )
@@ -213,7 +215,9 @@ class Leader:
         else:
             guard = commit_guard()
         number, answer = next(self._ticket_numbers), asyncio.get_running_loop().create_future()
-        self._tickets[number] = _Ticket(answer, document)
+        self._tickets[number] = ticket = _Ticket(answer, document)
+        if document:
+            ticket.compilations = self._for_repeats.take(_edit_of(document))
         self._post(reconciler.Asked(number, request, guard))
         return await answer
 
@@ -263,6 +267,8 @@ class Leader:
             self._has_ended = True
             for ticket in self._tickets.values():
                 _settle(ticket, DeposedError("This orchestrator no longer leads."))
+                ticket.compilations.give_up()
+            self._for_repeats.forget_all()
 
     async def _turn(self) -> None:
         machine = self._reconciler
@@ -310,11 +316,7 @@ class Leader:
                     if number in self._tickets:
                         self._tickets[number].solving = solving
                 case reconciler.Answer(number, outcome):
-                    ticket = self._tickets.pop(number, _Ticket())
-                    _settle(ticket, outcome)
-                    ticket.ended.set()
-                    if ticket.solving:
-                        ticket.solving.cancel()  # Its time is up, and its job may still be in line.
+                    self._end(self._tickets.pop(number, _Ticket()), outcome)
                 case reconciler.Planned(began_s, hit, counted_s):
                     self._tried_to_repair, now_s, took_s = hit, time.monotonic(), self._now_s() - began_s
                     self._freshness.note_step(now_s - (self._now_s() - counted_s), now_s, self._damage())
@@ -323,6 +325,16 @@ class Leader:
                     self.informed.set()
                 case reconciler.Fault(error, deployment):
                     log.error("a fault was contained", deployment=deployment, exc_info=error)
+
+    def _end(self, ticket: _Ticket, outcome: object) -> None:
+        _settle(ticket, outcome)
+        ticket.ended.set()
+        if ticket.solving:
+            ticket.solving.cancel()  # Its time is up, and its job may still be in line.
+        if ticket.document and isinstance(outcome, TooLateError):
+            self._for_repeats.keep(_edit_of(ticket.document), ticket.compilations)
+        else:
+            ticket.compilations.give_up()
 
     def _post(self, event: reconciler.Input) -> None:
         self._inbox.append(event)
@@ -376,11 +388,10 @@ class Leader:
                 return await read_cells(self.fleet, holders)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
-                return await self._compile(order.job, ticket.document, order.tenant)
+                return await self._compile(order.job, ticket, order.tenant)
 
-    async def _compile(
-        self, job: CompileJob, document: Document | None, tenant: str | None
-    ) -> Compiled | Refusal:
+    async def _compile(self, job: CompileJob, ticket: _Ticket, tenant: str | None) -> Compiled | Refusal:
+        document = ticket.document
         if document and document.request.digest != job.document:
             document = None  # A request that makes room has other deployments split too.
         is_submitted = document is not None
@@ -402,7 +413,10 @@ class Leader:
                 document.kept,
                 document.written_rows,
             )
-            compiled = await self.workers.run(compiling, tenant, is_long=job.improve)
+            run = partial(self.workers.run, compiling, tenant, is_long=job.improve)
+            # How long a first version may be searched depends on how many others wait just then.
+            inputs = replace(job, search_s=0), earlier.keys(), document.kept, document.written_rows
+            compiled = await (ticket.compilations.outcome(inputs, run) if is_submitted else run())
             if is_submitted and isinstance(compiled, Compiled):
                 blobs = {**compiled.blobs, **document.blobs, job.document: document.body}
                 require_room_for_version(self.term, self.state, tenant, blobs)
@@ -430,6 +444,10 @@ class Leader:
         while True:
             await asyncio.sleep(SWEEP_EVERY_S)
             await self.blobs.sweep(lambda: self.state)
+
+
+def _edit_of(document: Document) -> tuple[str, str]:
+    return document.request.name, document.request.digest
 
 
 def _settle(ticket: _Ticket, outcome: object) -> None:

@@ -1,14 +1,16 @@
-"""Gives a repeated request the answer of the one that it repeats, if that is still being worked on.
+"""Gives a repeated request the answer of the one that it repeats, or else the work that was done for it.
 
 A refusal is not stored. So a client that gives up before a slow one comes, and asks again, would only join
 the line behind itself, and never hear an answer.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from typing import Any, TypeVar
 
 Outcome = TypeVar("Outcome")
+
+_MOST_KEPT = 32
 
 
 class SharedAnswers:
@@ -30,3 +32,63 @@ class SharedAnswers:
         finally:
             own.cancel()
             del self._under_way[request]
+
+
+class Compilations:
+    """The compiling that is done for one edit. If its time runs out, it is kept for the repeat.
+
+    Each is a function of its `inputs` alone. One that has not ended goes on, and keeps its place in line.
+    """
+
+    def __init__(self) -> None:
+        self._begun: list[tuple[object, asyncio.Task[Any]]] = []
+
+    async def outcome(self, inputs: object, work: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:
+        self._begun = [(known, task) for known, task in self._begun if not _has_failed(task)]
+        task = next((task for known, task in self._begun if known == inputs), None)
+        if task is None:
+            task = asyncio.create_task(work())
+            task.add_done_callback(_has_failed)  # Nobody may be left to take its error.
+            self._begun.append((inputs, task))
+        outcome: Outcome = await asyncio.shield(task)
+        return outcome
+
+    def give_up(self) -> None:
+        for _, task in self._begun:
+            task.cancel()
+        self._begun = []
+
+
+def _has_failed(task: asyncio.Task[Any]) -> bool:
+    return task.done() and (task.cancelled() or task.exception() is not None)
+
+
+class KeptCompilations:
+    """Those of the last few edits whose time ran out, each for a while."""
+
+    def __init__(self, for_s: float) -> None:
+        self._for_s = for_s
+        self._kept: dict[Hashable, tuple[Compilations, asyncio.TimerHandle]] = {}
+
+    def keep(self, edit: Hashable, compilations: Compilations) -> None:
+        self._forget(edit)
+        if len(self._kept) >= _MOST_KEPT:
+            self._forget(next(iter(self._kept)))
+        self._kept[edit] = (
+            compilations,
+            asyncio.get_running_loop().call_later(self._for_s, self._forget, edit),
+        )
+
+    def take(self, edit: Hashable) -> Compilations:
+        if edit not in self._kept:
+            return Compilations()
+        compilations, expiry = self._kept.pop(edit)
+        expiry.cancel()
+        return compilations
+
+    def forget_all(self) -> None:
+        for edit in list(self._kept):
+            self._forget(edit)
+
+    def _forget(self, edit: Hashable) -> None:
+        self.take(edit).give_up()

@@ -10,7 +10,7 @@ What runs the decisions
  5. `reconciler`   the state machine: an event goes in, and what to save, send, solve and answer comes out
 
 From a request to its acknowledgement
- 6. `admission`    check, split and place an edit  [tenancy, fairness, making_room]
+ 6. `admission`    check, split and place an edit  [tenancy, fairness, making_room, retries]
  7. `intent`       the gate, and every other change of what is wanted
  8. `rehearsal`    can its rollout finish?  [walkthrough, schedule, candidates, rest]
 

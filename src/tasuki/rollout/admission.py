@@ -13,7 +13,7 @@ from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
 from tasuki.place import Attempt, Chain, Placement, each_copy, first_limits, next_limits, refusal_of
 from tasuki.rollout import intent, making_room, rest, tenancy
-from tasuki.rollout.candidates import Candidates, try_out, were_all_accepted
+from tasuki.rollout.candidates import Candidate, Candidates, try_out, were_all_accepted
 from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.hardware.misfits import is_outgrown
 from tasuki.rollout.jobs import (
@@ -27,6 +27,7 @@ from tasuki.rollout.jobs import (
     until,
 )
 from tasuki.rollout.making_room import PlannedMove, RoomMaker
+from tasuki.rollout.retries import CutShort, Races, Search, SearchLog
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Receipt, Release, State, Tenant, version_key
@@ -131,6 +132,7 @@ class _Placing:
     move: Move | None
     dry: bool
     tenant: str | None
+    searches: SearchLog
     at_rest: bool = False
 
     @property
@@ -148,6 +150,8 @@ class Admission:
         self._tenants_by_name: dict[str, str | None] = {}
         self._tenants_placing: set[str] = set()
         self._right_of_way = rest.RightOfWay(now)
+        self._races = Races(now)
+        self._cut_short: dict[str, CutShort] = {}
         self.candidates = Candidates(now)
         self.compiling = 0
         self.placing = 0
@@ -165,7 +169,10 @@ class Admission:
             raise ConflictError(f"{name} is at version {edit.version - 1}, not {submission.base_version}.")
         self._check_quota(submission)
 
+        edit, searches = self._take_up(edit)
         subject, tried = _subject(edit, submission), []
+
+        place = partial(self.place, edit.deployment, tenant=subject.tenant, searches=searches)
 
         def store(compiled: Compiled) -> Procedure[State | Refusal]:
             build = compiled.build
@@ -175,9 +182,7 @@ class Admission:
             while True:
                 yield from until(lambda: not intent.is_leaving(self._now(), name))
                 with contextlib.suppress(_MoveUnderWayError):
-                    return (
-                        yield from self.place(edit.deployment, build.chain, decide, tenant=subject.tenant)
-                    )
+                    return (yield from place(build.chain, decide))
 
         self._tenants_by_name[name] = submission.caller.tenant
         newcomers = self._now().memory.newcomers
@@ -188,6 +193,9 @@ class Admission:
             if isinstance(outcome, Refusal) and not outcome.is_final:
                 decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
                 outcome = (yield from self.make_room(subject, decide, tried)) or outcome
+        except GeneratorExit:  # Its time is up.
+            self._note_cut_short(edit, searches)
+            raise
         finally:
             del self._tenants_by_name[name]
             newcomers[edit.tenant] -= edit.version == 1
@@ -195,6 +203,25 @@ class Admission:
             return outcome
         version = outcome.versions[version_key(edit.deployment, edit.version)]
         return Receipt(edit.request, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
+
+    def _note_cut_short(self, edit: intent.Edit, searches: SearchLog) -> None:
+        situation, found = self._now(), (*searches.begun, *searches.inherited)
+        self._cut_short[edit.name] = CutShort(
+            edit.deployment, edit.version, edit.document, found, situation.hindrances(), situation.now_s
+        )
+
+    def _take_up(self, edit: intent.Edit) -> tuple[intent.Edit, SearchLog]:
+        """Give an edit what was found for the last one of its version, if that ran out of time."""
+        situation = self._now()
+        since_s = situation.now_s - situation.policy.repeat_within_s
+        self._cut_short = {name: each for name, each in self._cut_short.items() if each.at_s > since_s}
+        earlier = self._cut_short.pop(edit.name, None)
+        if earlier is None or earlier.version != edit.version:
+            return edit, SearchLog()
+        is_a_repeat_of_a_first = edit.version == 1 and earlier.document == edit.document
+        if is_a_repeat_of_a_first:
+            edit = replace(edit, deployment=earlier.deployment)
+        return edit, earlier.searches_for_a_repeat(situation)
 
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but store nothing."""
@@ -402,13 +429,14 @@ class Admission:
         may_wait: bool = True,
         dry: bool = False,
         tenant: str | None = None,
+        searches: SearchLog | None = None,
     ) -> Procedure[State | Refusal]:
         """Place a chain, and commit what `decide` makes of that placement, unless the run is `dry`.
 
         If it fits only once other rollouts have ended, it `may_wait` for that, ahead of later edits. A
         `tenant` who asks is held to its quota, and to one placement at a time.
         """
-        placing = _Placing(deployment, chain, decide, move, dry, tenant)
+        placing = _Placing(deployment, chain, decide, move, dry, tenant, searches or SearchLog())
         if move is None and not dry:
             yield from self._right_of_way.give_way()
         was_at_rest = rest.is_at_rest(self._now(), stalled=placing.stalled)
@@ -463,13 +491,15 @@ class Admission:
 
     def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
         """Place again whenever another deployment took the room first, or the rollout could not finish."""
-        undrainable: frozenset[str] = frozenset()
-        obstacle, blind_retries = None, 0
-        for seed in range(self._now().policy.most_placements):
-            placement = yield from self._ask_placer(placing, undrainable, seed)
+        search = placing.searches.begin(placing.chain, is_dry=placing.dry)
+        for _ in range(self._now().policy.most_placements):
+            placement: Placement | Refusal | None = search.placement
+            if not isinstance(placement, Placement) or placement.hosts() & self._now().switches_to_avoid():
+                placement = yield from self._ask_placer(placing, search)
             if isinstance(placement, Refusal):
                 # With switches ruled out, its reasons alone would mislead, and prove nothing.
-                return obstacle or placement
+                return search.obstacle or placement
+            search.placement = placement
             deciding = partial(_decide_on, placing.decide, placement)
             if placing.dry:
                 outcome = yield from try_out(self._supposed(placing), deciding)
@@ -477,37 +507,48 @@ class Admission:
                 outcome = yield from self.candidates.accept(placing.deployment, deciding)
             if isinstance(outcome, State):
                 return outcome
-            if isinstance(outcome, Obstacle):
-                obstacle = obstacle or outcome
-                if outcome.switches <= undrainable:
-                    blind_retries += 1
-                if blind_retries > _MOST_BLIND_RETRIES:
-                    break
-                undrainable |= outcome.switches
-        if obstacle:
-            return obstacle
+            search.placement, search.seed = None, search.seed + 1
+            if not isinstance(outcome, Obstacle):
+                search.races_lost += 1
+                continue
+            search.obstacle = search.obstacle or outcome
+            if outcome.switches <= search.undrainable:
+                search.blind_retries += 1
+            if search.blind_retries > _MOST_BLIND_RETRIES:
+                break
+            search.undrainable |= outcome.switches
+        if search.obstacle:
+            return search.obstacle
         raise UnavailableError(f"Other changes kept taking the room for {placing.chain.name}.")
 
-    def _ask_placer(
-        self, placing: _Placing, undrainable: frozenset[str], seed: int
-    ) -> Procedure[Placement | Refusal]:
+    def _ask_placer(self, placing: _Placing, search: Search) -> Procedure[Placement | Refusal]:
         """Place beside the candidates, and again if room was lacking for one that came to nothing."""
-        arguments = placing.deployment, placing.chain, placing.move, undrainable, seed, placing.tenant
-        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
-        placers = self._now().policy.placers - (1 if placing.move else 0)
+        is_favoured = not placing.dry and search.races_lost >= self._now().policy.races_before_favour
         for is_last_try in (False, False, True):
-            yield from until(lambda: self.placing < placers)
-            outlook, rivals = self.candidates.outlook(placing.deployment)
-            if placing.dry or is_last_try:
-                outlook, rivals = self._supposed(placing), []
-            self.placing += 1
-            try:
-                placement = yield from in_worker(outlook, partial(find_placement, *arguments))
-            finally:
-                self.placing -= 1
+            attempt = self._place_once(placing, search, sees_rivals=not (placing.dry or is_last_try))
+            placement, rivals = yield from self._races.favour(attempt) if is_favoured else attempt
             if isinstance(placement, Placement) or (yield from were_all_accepted(rivals)):
                 break
+        if isinstance(placement, Placement) and not placing.dry:
+            yield from self._races.stand_back()
         return placement
+
+    def _place_once(
+        self, placing: _Placing, search: Search, *, sees_rivals: bool
+    ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
+        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
+        placers = self._now().policy.placers - (1 if placing.move else 0)
+        yield from until(lambda: self.placing < placers)
+        outlook, rivals = self.candidates.outlook(placing.deployment)
+        if not sees_rivals:
+            outlook, rivals = self._supposed(placing), []
+        arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
+        self.placing += 1
+        try:
+            placement = yield from in_worker(outlook, partial(find_placement, *arguments, placing.tenant))
+        finally:
+            self.placing -= 1
+        return placement, rivals
 
 
 def find_placement(

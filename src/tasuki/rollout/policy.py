@@ -104,6 +104,10 @@ class Policy:
     most_splits: int = 8
     most_placements: int = 24
     """Of one split. Each learns from why the last was turned back."""
+    races_before_favour: int = 2
+    """A placement whose room others have taken so often is the next to come to the gate."""
+    repeat_within_s: float = 120.0
+    """What was worked out for an edit that ran out of time is kept this long, for its repeat."""
     placers: int = 6
     """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
     wait_for_a_vni_s: float = 10.0

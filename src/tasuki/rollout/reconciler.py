@@ -17,7 +17,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from tasuki.errors import TasukiError, UnavailableError
+from tasuki.errors import TasukiError, TooLateError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network
@@ -581,9 +581,9 @@ class Reconciler:
         self._runnable.update(write.outcomes)
 
 
-def too_late(policy: Policy) -> UnavailableError:
+def too_late(policy: Policy) -> TooLateError:
     """Return the answer to a request whose time is up."""
-    return UnavailableError(
+    return TooLateError(
         f"The request could not be decided within {policy.answer_within_s:.0f} s, and will not be applied."
     )
 

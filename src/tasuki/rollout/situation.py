@@ -365,6 +365,10 @@ class Situation:
                 avoid.add(name)
         return frozenset(avoid)
 
+    def hindrances(self) -> frozenset[str]:
+        """Name the switches that a placement cannot use, and the deployments that hold room."""
+        return self.switches_to_avoid().union(self.state.deployments)
+
     def dead_links(self) -> frozenset[frozenset[str]]:
         """Return the links in hold-down that an end has probed in vain. They may be out for good."""
         dead = set()

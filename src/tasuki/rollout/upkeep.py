@@ -201,14 +201,14 @@ class Upkeep:
         if earlier is None or not deployment.is_stuck_on(move.old):
             return True
         situation = self._now()
-        if not earlier.hindrances <= _hindrances(situation):
+        if not earlier.hindrances <= situation.hindrances():
             return True
         return earlier.targets != _targets(situation) and earlier.failures.allow_another(situation)
 
     def _insist(self, deployment: Deployment, move: Move, refusal: Refusal) -> Procedure[State | Refusal]:
         """Have others moved for a release that fits nowhere, or else split it again."""
         old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
-        hindrances, targets = _hindrances(self._now()), _targets(self._now())
+        hindrances, targets = self._now().hindrances(), _targets(self._now())
         self._first_refusals[deployment.id] = refusal
         try:
             if lacks_room(refusal) and (
@@ -347,11 +347,6 @@ def subject_of(state: State, deployment: Deployment, release: Release) -> Subjec
     if version is None:
         raise ConflictError(f"{deployment.name} has changed meanwhile.")
     return Subject(deployment.id, deployment.name, release.version, version.document, release.chain.service)
-
-
-def _hindrances(situation: Situation) -> frozenset[str]:
-    """Name the switches that a move cannot use, and the deployments that hold room."""
-    return situation.switches_to_avoid().union(situation.state.deployments)
 
 
 def _targets(situation: Situation) -> frozenset[int | None]:

@@ -225,7 +225,7 @@ def _cannot_restart(draft: Situation) -> Procedure[tuple[Reason, ...]]:
 
 def _most_needed_first(state: State, switches: set[str]) -> list[str]:
     """Order switches: the hosts of only copies first, and then by the traffic that they carry."""
-    only_hosts, carried_mbps = set(), defaultdict[str, float](float)
+    only_hosts, carried_mbps = set[str](), defaultdict[str, float](float)
     for release in state.releases.values():
         only_hosts.update(copies[0].switch for copies in release.placement.copies if len(copies) == 1)
         for (switch, _), mbps in release.placement.load.items():
