@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
-from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent
+from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent, reconciler
 from tasuki.rollout.hardware import changes, restarts, trial
 from tasuki.rollout.hardware.records import RESTART, Machine, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
@@ -139,6 +139,19 @@ def test_the_host_of_an_only_copy_gets_another_model_if_the_same_change_adds_a_s
     cluster.deploy("a", "x", copies=1)
     cluster.change_to(with_a_larger(fabric("wm9 me9 ws9 se9", "ms", from_rack="w", to_rack="e"), "m"))
     cluster.expect_nothing_lost()
+
+
+def test_the_dry_run_of_a_drain_does_without_the_links_that_it_names(cluster):
+    rack = min(cluster.fabric.endpoints)
+    first, second = cluster.fabric.endpoints[rack].switches
+    spine = next(name for name in cluster.fabric.switches if "spine" in name)
+    forecast = cluster.answer(
+        cluster.leader.ask(
+            reconciler.DryRunDrain("m", (second, spine), False, ((rack, first),)), lambda _: None
+        )
+    )
+    assert forecast.drained == (spine,)
+    assert forecast.blocked[second][0].code == "no_path"
 
 
 def test_an_edit_must_fit_the_fabric_that_is_coming(cluster):

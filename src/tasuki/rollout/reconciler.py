@@ -15,6 +15,7 @@ import itertools
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 from tasuki.errors import TasukiError, TooLateError, UnavailableError
@@ -56,6 +57,7 @@ class DryRunDrain:
     name: str
     switches: tuple[str, ...]
     allow_drops: bool
+    links: tuple[tuple[str, str], ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -323,8 +325,13 @@ class Reconciler:
                 return self._admission.submit(submission)
             case DryRun(submission):
                 return self._admission.dry_run(submission)
-            case DryRunDrain(name, switches, allow_drops):
-                return forecast.forecast_drain(self.situation(), name, switches, allow_drops=allow_drops)
+            case DryRunDrain(name, switches, allow_drops, links):
+                foretell = partial(
+                    forecast.forecast_drain, name=name, names=switches, allow_drops=allow_drops
+                )
+                if links and switches:
+                    return trial.without_links(self.situation(), self._admission, name, links, foretell)
+                return foretell(self.situation())
             case Change(decide):
                 return commit(decide)
             case Refit(decide, is_dry_run):

@@ -9,7 +9,7 @@ trial, those that began during it when it is stored, and later ones before their
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
@@ -28,6 +28,7 @@ from tasuki.rollout.jobs import (
     Compiled,
     CompileJob,
     ForJob,
+    Outcome,
     Procedure,
     RouteJob,
     commit,
@@ -39,6 +40,7 @@ from tasuki.rollout.room import charges_of
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State
+from tasuki.rollout.tenancy import OPERATOR
 from tasuki.rollout.upkeep import wanted_moves
 from tasuki.rollout.walkthrough import Walkthrough, unfinished
 from tasuki.split import Limits
@@ -111,9 +113,7 @@ def _try_once(
         return Verdict(reasons=asked.reasons)
     if asked.changed_tables(before.state) <= {"carried_out"}:
         return Verdict()
-    needed = replace(asked, events=IndexedTable(), receipts={}, tallies=IndexedTable(), totals={})
-    needed.carried_out = IndexedTable()
-    needed.set_topology(changes.topology_of(replace(before, state=asked)))
+    needed = _for_a_worker(replace(before, state=asked))
     attempt = partial(_try, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
     builds: dict[str, Build] = {}
     verdict: Verdict = yield ForJob(CallJob(partial(attempt, builds)))
@@ -127,8 +127,7 @@ def _try_once(
         verdict = yield ForJob(CallJob(partial(attempt, builds)))
     splits: _Splits = ()
     while job := verdict.awaits:
-        split = yield from admission.compile(job, None)
-        splits = (*splits, (job, replace(split, blobs={}) if isinstance(split, Compiled) else split))
+        splits = yield from _with_split(admission, splits, job)
         verdict = yield ForJob(CallJob(partial(attempt, builds, splits)))
     if dry or verdict.reasons:
         return verdict
@@ -144,6 +143,49 @@ def _try_once(
 
     outcome = yield from commit(decide_on_the_same_fabric)
     return Verdict(reasons=outcome.reasons) if isinstance(outcome, Refusal) else verdict
+
+
+def without_links(
+    present: Situation,
+    admission: Admission,
+    maintenance: str,
+    links: Collection[tuple[str, str]],
+    foretell: Callable[[Situation], Procedure[Outcome]],
+) -> Procedure[Outcome]:
+    """Make a forecast on the fabric that is left once a maintenance has these links. No placer has that."""
+    asked = intent.request_maintenance(present, maintenance, (), OPERATOR, allow_drops=False, links=links)
+    draft = _for_a_worker(replace(present, state=asked)), present.observed, present.now_s, present.policy
+    splits: _Splits = ()
+    while True:
+        outcome: Outcome | CompileJob = yield ForJob(CallJob(partial(_foretell, foretell, splits, *draft)))
+        if not isinstance(outcome, CompileJob):
+            return outcome
+        splits = yield from _with_split(admission, splits, outcome)
+
+
+def _foretell(
+    foretell: Callable[[Situation], Procedure[Outcome]],
+    splits: _Splits,
+    state: State,
+    observed: Observed,
+    now_s: float,
+    policy: Policy,
+) -> Outcome | CompileJob:
+    draft = _under_way(state, observed, now_s, policy)
+    return _run_with(splits, foretell(draft), draft.network)
+
+
+def _for_a_worker(situation: Situation) -> State:
+    """Return a state that names its fabric, and lacks what no trial reads."""
+    state = replace(situation.state, events=IndexedTable(), receipts={}, tallies=IndexedTable(), totals={})
+    state.carried_out = IndexedTable()
+    state.set_topology(changes.topology_of(situation))
+    return state
+
+
+def _with_split(admission: Admission, splits: _Splits, job: CompileJob) -> Procedure[_Splits]:
+    split = yield from admission.compile(job, None)
+    return (*splits, (job, replace(split, blobs={}) if isinstance(split, Compiled) else split))
 
 
 def _has_releases_on_their_way_out(state: State) -> bool:
@@ -185,17 +227,15 @@ def _try(
     return Verdict(awaits=outcome) if isinstance(outcome, CompileJob) else replace(verdict, reasons=outcome)
 
 
-def _run_with(
-    splits: _Splits, procedure: Procedure[tuple[Reason, ...]], network: Network
-) -> tuple[Reason, ...] | CompileJob:
+def _run_with(splits: _Splits, procedure: Procedure[Outcome], network: Network) -> Outcome | CompileJob:
     """Run a procedure here, until it ends or asks for a split that is not among these."""
     outcome = None
     while True:
         try:
             wait: Any = procedure.send(outcome)
         except StopIteration as stop:
-            reasons: tuple[Reason, ...] = stop.value
-            return reasons
+            result: Outcome = stop.value
+            return result
         if not isinstance(job := wait.job, CompileJob):
             outcome = job.run(network)
         elif (outcome := next((split for asked, split in splits if asked == job), None)) is None:

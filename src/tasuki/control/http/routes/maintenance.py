@@ -42,7 +42,8 @@ async def plan_maintenance(
     moved = (
         await _try_links(context, _requesting(name, wanted, context), is_dry_run=True) if wanted.links else ()
     )
-    request = reconciler.DryRunDrain(name, tuple(dict.fromkeys(wanted.switches)), wanted.allow_drops)
+    links = tuple((link.a, link.b) for link in wanted.links)
+    request = reconciler.DryRunDrain(name, tuple(dict.fromkeys(wanted.switches)), wanted.allow_drops, links)
     plan = views.maintenance_plan(await context.leader.ask(request))
     return plan.model_copy(update={"moved": tuple(sorted({*plan.moved, *moved}))})
 
