@@ -388,10 +388,11 @@ class Leader:
                 return await read_cells(self.fleet, holders)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
-                return await self._compile(order.job, ticket, order.tenant)
+                return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
 
-    async def _compile(self, job: CompileJob, ticket: _Ticket, tenant: str | None) -> Compiled | Refusal:
-        document = ticket.document
+    async def _compile(
+        self, job: CompileJob, document: Document | None, tenant: str | None, done: Compilations | None = None
+    ) -> Compiled | Refusal:
         if document and document.request.digest != job.document:
             document = None  # A request that makes room has other deployments split too.
         is_submitted = document is not None
@@ -416,7 +417,7 @@ class Leader:
             run = partial(self.workers.run, compiling, tenant, is_long=job.improve)
             # How long a first version may be searched depends on how many others wait just then.
             inputs = replace(job, search_s=0), earlier.keys(), document.kept, document.written_rows
-            compiled = await (ticket.compilations.outcome(inputs, run) if is_submitted else run())
+            compiled = await (done.outcome(inputs, run) if done and is_submitted else run())
             if is_submitted and isinstance(compiled, Compiled):
                 blobs = {**compiled.blobs, **document.blobs, job.document: document.body}
                 require_room_for_version(self.term, self.state, tenant, blobs)
