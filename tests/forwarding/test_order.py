@@ -68,6 +68,15 @@ def test_a_new_ingress_takes_the_buffered_packets_of_its_port_first(turns):
     assert scene.counts("tenant") == {"entered": scene.sent, "delivered": scene.sent}
 
 
+def test_so_it_does_if_a_packet_comes_in_the_very_turn_of_the_commit():
+    scene = Scene(stateless(1))
+    cut_off_and_buffer(scene, 3)
+    scene.prepare(stateless(2))
+    scene.nodes["west"].commit("tenant", (1, 2))
+    let_them_go_while_more_come(scene)
+    assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_a_port_waits_for_the_packets_that_a_switch_resumes(seed):
     """a has lost its ways on. Its packets go round by c, where the endpoint's later ones go too."""
@@ -218,6 +227,24 @@ def test_a_racks_only_uplink_that_is_fenced_in_a_flip_reorders_no_flow():
     ticks(scene, 18)
     for neighbour in scene.fabric.neighbours["a"]:
         scene.cut("a", neighbour)
+    ticks(scene, 4)
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+
+
+def test_nor_do_two_uplinks_that_are_fenced_the_newer_first():
+    scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
+    scene.prepare(second)
+    scene.paused.update("ac")
+    scene.send("west", VNI, frame(0, 0))
+    scene.commit("west", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 1))
+    for uplink in "ca":
+        scene.cut("west", uplink)
+    for uplink in "ca":
+        scene.resume(uplink)
+    third = without_backups(3, "c", "d").routes()
+    scene.prepare(third)
+    scene.commit("west", "tenant", (1, 2, 3))
     ticks(scene, 4)
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
 

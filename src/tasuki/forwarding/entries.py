@@ -36,7 +36,7 @@ class Register:
 Rank = tuple[int, ...]
 """Where packets that a switch had buffered belong among the others. It is empty for all other packets.
 
-It starts with the generation that they entered, and rises with the places of buffering ahead of them.
+It starts with the generation that they entered, and goes on with how far they still had to go.
 """
 
 

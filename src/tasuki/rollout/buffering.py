@@ -164,40 +164,35 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             groups += _groups_without_route(situation, generation)
             groups += _still_filling(situation, generation)
         begun = state.release(generation.release)
-        places = _not_resumed(situation, generation, dict.fromkeys(groups))
-        depths = _Depths(generation, places)
-        for group in places:
+        distances = _Distances(generation)
+        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
             goal = _goal(generation, group)
             action = generation.routing.entries[group.node][group.entry].action
             if group.node in situation.fabric.switches and not isinstance(action, Resume):
-                goal = replace(goal, rank=(*goal.rank, generation.number, depths.of(group)))
+                goal = replace(goal, rank=(*goal.rank, generation.number, distances.of(group)))
             can_finish = begun is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
             found.append(PickUp(group.node, resume, goal if can_finish else None))
     return tuple(found)
 
 
-class _Depths:
-    """Counts the places of buffering that lie ahead of one, on any way. Those have the earlier packets."""
+class _Distances:
+    """Counts the hops on the longest way from a group to a port. Packets with fewer to go are the earlier."""
 
-    def __init__(self, generation: Generation, places: Iterable[_Group]) -> None:
+    def __init__(self, generation: Generation) -> None:
         self._entries = generation.routing.entries
-        self._places = set(places)
         self._known: dict[Hop, int] = {}
 
     def of(self, group: _Group) -> int:
-        groups = self._entries[group.node][group.entry].groups
         if group.number == UNRUN:
-            return self._from(Hop(group.node, group.entry))
-        return max(map(self._from, groups[group.number]), default=0)
+            return 1 + self._from(Hop(group.node, group.entry))
+        hops = self._entries[group.node][group.entry].groups[group.number]
+        return max((1 + self._from(hop) for hop in hops), default=0)
 
     def _from(self, at: Hop) -> int:
         if at not in self._known:
-            depths = [0]
-            for number in self._entries[at.node][at.entry].groups:
-                group = _Group(at.node, at.entry, number)
-                depths.append(self.of(group) + (group in self._places))
-            self._known[at] = max(depths)
+            groups = self._entries[at.node][at.entry].groups
+            self._known[at] = max((self.of(_Group(at.node, at.entry, each)) for each in groups), default=0)
         return self._known[at]
 
 

@@ -53,8 +53,8 @@ class Closing:
                 self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
             elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
-                vertex.vni = end.vertex.vni
-            elif vertex.vni is not None and (generation.routes.resumers or self._may_pass_a_queue(vertex)):
+                vertex.vni, vertex.entered_in = end.vertex.vni, end.vertex.entered_in
+            elif vertex.vni is not None and (generation.routes.resumers or self._has_earlier_packets(vertex)):
                 self.resume_wait_ticks[vertex] = RESUME_WAIT_TICKS
                 self._traffic.back_up(vertex)
             elif vertex.is_owner and self._has_a_senior_run(vertex):
@@ -266,6 +266,10 @@ class Closing:
             return True
         self.resume_wait_ticks.pop(vertex, None)
         return False
+
+    def _has_earlier_packets(self, entrance: Vertex) -> bool:
+        is_buffering = any(place.vertex.vni == entrance.vni for place in self._traffic.buffer.places())
+        return is_buffering or self._may_pass_a_queue(entrance)
 
     def _may_pass_a_queue(self, entrance: Vertex) -> bool:
         """Whether an older `Ingress` of its port has packets waiting for its only link, and this has another.

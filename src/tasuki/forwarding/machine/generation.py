@@ -44,6 +44,7 @@ class Vertex:
         "attempt",
         "closed",
         "deferred_from_s",
+        "entered_in",
         "entry",
         "generation",
         "has_refused",
@@ -78,6 +79,7 @@ class Vertex:
         self.has_refused = self.has_softened = False
         # The VNI by which its packets came, if it is an `Ingress`, or resumes what one has buffered.
         self.vni: int | None = None
+        self.entered_in = generation.number  # For such a `Resume`, it is the generation of that `Ingress`.
         if isinstance(entry.action, Ingress):
             ports = (port for port in generation.routes.ports if port.port == entry.action.port)
             self.vni = next((port.vni for port in ports if not port.is_cpu), None)

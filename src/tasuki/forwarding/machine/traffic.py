@@ -335,7 +335,7 @@ class Traffic:
         self.open(entrance)
         turn_bytes = 0
         while places and turn_bytes < TURN_BYTES:
-            oldest = min(places, key=lambda place: (place.vertex is entrance, self.buffer.oldest_lot(place)))
+            oldest = min(places, key=lambda place: (place.vertex.entered_in, self.buffer.oldest_lot(place)))
             batch = self.buffer.take(oldest)
             turn_bytes += batch.frame_bytes
             self._enter_again(oldest.vertex, oldest.vertex.vni or 0, [batch])
@@ -350,11 +350,16 @@ class Traffic:
         return bool(places)
 
     def has_new_entrance(self, vertex: Vertex) -> bool:
-        """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets."""
+        """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets.
+
+        One that could only buffer them, behind later ones, does not count.
+        """
         if not isinstance(ingress := vertex.entry.action, Ingress) or vertex.has_input:
             return False
         entrance = self._entrances.get(_entrance_key(vertex, ingress), vertex)
         deployment = vertex.generation.routes.deployment
+        if entrance.has_no_way_on and self.buffer.places_of(entrance):
+            return False
         return entrance.has_input and entrance.generation.routes.deployment == deployment
 
     def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
