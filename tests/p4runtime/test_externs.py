@@ -1,5 +1,6 @@
 """Digests, idle time-outs, direct meters, value sets and presets, in a split program on a running cluster."""
 
+import json
 import time
 
 import pytest
@@ -247,6 +248,15 @@ def test_a_derived_p4info_describes_them_as_p4c_does(new_switch):
     assert [
         t.preamble.alias for t in derived.tables if t.idle_timeout_behavior == p4i.Table.NOTIFY_CONTROL
     ] == ["hosts"]
+
+
+def test_a_kept_crc_follows_its_hash_when_p4c_numbers_that_anew(new_switch):
+    crc = {"calculation": "calc", "polynomial": "0x3d65", "final_xor_value": 7}
+    switch = new_switch(entries={"crc_entries": [crc]}, **externs.KEYS)
+    (before,) = findings(switch, frame(1))
+    renumbered = externs.PROGRAM.replace(b'"calc_0"', b'"calc_1"').replace(b'"calc"', b'"calc_0"')
+    switch.deploy(keep_entries=True, **externs.KEYS | {"program": json.loads(renumbered)})
+    assert findings(switch, frame(1))[0].crc16 == before.crc16
 
 
 def test_an_edit_that_keeps_entries_keeps_a_crc_that_it_does_not_name(new_switch):

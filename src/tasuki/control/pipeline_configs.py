@@ -18,6 +18,7 @@ from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4 import Settings, load_externs, load_profiles, load_program, read_settings
+from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
@@ -126,6 +127,8 @@ def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
 def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw) -> Settings:
     """Return those of a document's settings that apply to a program, which need not be its own."""
     settings = read_settings(msgspec.json.encode(_entries_in(keys)))
+    if settings.crcs and bytes(program) != bytes(keys["program"]):
+        settings = replace(settings, crcs=follow_crcs(settings.crcs, bytes(keys["program"]), bytes(program)))
     return settings if settings == Settings() else load_externs(bytes(program)).those_that_apply(settings)
 
 
