@@ -233,6 +233,7 @@ Some of these name a part that is still open.
 - [A restore gave away the room of a way round a dead switch](bug-a-restore-overloads-a-second-detour.md)
 - [A restore granted a drain that a deployment's last copy had blocked](bug-restore-granted-a-blocked-drain.md)
 - [A restore ignored a change of the fabric](bug-restore-during-a-fabric-change.md)
+- [A restore lost packets uncounted, and brought back old cells](bug-a-restore-hid-drops-and-brought-old-cells.md)
 - [A restore that was cut short left no leader](bug-interrupted-restore.md)
 - [A resubmitted frame was changed](bug-a-resubmitted-frame-was-changed.md)
 - [A resume beside an edit erased a register](bug-a-resume-beside-an-edit-erased-a-register.md)

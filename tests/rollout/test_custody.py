@@ -331,6 +331,22 @@ def test_the_cells_that_a_restore_loses_are_reported():
     assert losses(cluster) == 1
 
 
+def test_a_restore_starts_a_register_afresh_although_it_was_stored_for_want_of_a_standby():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "X", copies=1)
+    cluster.until(lambda: cluster.leader.state.saved_cells)
+    restore(cluster)
+    assert (cluster.leader.state.saved_cells, losses(cluster)) == ({}, 1)
+
+
+def test_a_backup_of_a_stopped_cluster_brings_its_cells_back():
+    cluster = counting_cluster()
+    assert stop(cluster) == []
+    restore(cluster)
+    restart_all(cluster)
+    expect_counting_to_go_on(cluster)
+
+
 def test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach():
     cluster = counting_cluster()
     uplinks = [

@@ -7,6 +7,7 @@ import pytest
 from tasuki.control import ledger
 from tasuki.errors import InputError, UnavailableError
 from tasuki.rollout import (
+    State,
     intent,
     maintenance_progress,
     packet_counts,
@@ -34,11 +35,13 @@ def restart_all(world: Scenario) -> None:
         world.wiring.start(name)
 
 
-def restore(world: Scenario) -> None:
-    """Replace the store with a backup of this moment. The next leader finds that."""
-    saved = world.leader.state
-    state = restoring.restored(saved, world.fabric, after_serial=saved.serial, now_s=world.now_s)
-    world.store.commit(world.store.epoch, ledger.changes(saved, state))
+def restore(world: Scenario, saved: State | None = None) -> None:
+    """Replace the store with a backup, by default of this moment. The next leader finds that."""
+    latest = world.leader.state
+    state = restoring.restored(
+        saved or latest, world.fabric, after_serial=latest.serial, now_s=world.now_s, latest=latest
+    )
+    world.store.commit(world.store.epoch, ledger.changes(latest, state))
     world.leader = world.leader_type(world)
 
 
@@ -336,3 +339,36 @@ def test_a_stop_just_after_every_node_has_restarted_holds(after_s):
     stop(world)
     world.wait(5)
     assert world.leader.state.is_stopped
+
+
+@pytest.mark.parametrize("restarted_port", [None, 0, 1])
+def test_the_packets_that_a_restore_loses_are_counted(restarted_port):
+    def send():
+        for _ in range(100):
+            world.wiring.processes[ports[0].endpoint].datagrams.append(
+                world.promises.datagram("a", ports[0], 2)
+            )
+            world.wait(0.002)
+
+    def lost_and_counted():
+        world.settle()
+        world.wait(25)
+        counts = packet_counts(world.leader.state)["a"]
+        lost = sum(not packet.delivered for packet in world.promises.packets)
+        return lost, counts["no_path"] + counts["switch_failure"]
+
+    world = Scenario()
+    world.deploy("a", "x")
+    world.send_packets = lambda: None
+    world.wait(2)
+    saved, ports = world.leader.state, world.promises.stored["a"][1].chain.service.ports
+    send()
+    world.wait(5)
+    if restarted_port is not None:
+        world.wiring.kill(ports[restarted_port].endpoint)
+        world.wiring.start(ports[restarted_port].endpoint)
+    _, counted_before = lost_and_counted()
+    restore(world, saved)
+    send()
+    lost, counted = lost_and_counted()
+    assert lost <= counted <= lost + counted_before  # A rack's crash is counted by an upper bound.

@@ -106,7 +106,9 @@ class StoppingWorld(World):
         self._depose()
         self.promises.was_restored = self.nodes_failed = True
         saved = ledger.load_state(self.store.values)
-        state = restoring.restored(saved, self.fabric, after_serial=saved.serial, now_s=self.now_s)
+        state = restoring.restored(
+            saved, self.fabric, after_serial=saved.serial, now_s=self.now_s, latest=saved
+        )
         misfits = restoring.misfits(state, self.fabric)
         expect(not misfits, ALL_OR_NOTHING, f"a backup does not fit its own fabric: {misfits}")
         self.store.epoch += 1

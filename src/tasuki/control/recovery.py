@@ -77,7 +77,12 @@ def ledger_after_restore(
     saved, topology = state_of(copy), ledger.topology_of(replaced)
     if topology:
         fabric = replace(topology, drained_links=frozenset()).planned()
-    state = restoring.restored(saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time())
+    ours, theirs = lineage.of(replaced), lineage.of(copy.values)
+    is_same_store = ours and theirs and ours.identity == theirs.identity
+    latest = ledger.load_state(schema.migrated(replaced)) if is_same_store else None
+    state = restoring.restored(
+        saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time(), latest=latest
+    )
     if topology:
         state.set_topology(topology)
     elif homes:

@@ -12,7 +12,7 @@ from tasuki.forwarding import NO_DEPLOYMENT, NodeReport, Phase
 from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Generation, State, Tally, Totals
+from tasuki.rollout.state import Deployment, Generation, State, Tally, Totals
 from tasuki.rollout.totals import add_to_totals, is_kept
 
 # Packets and counters
@@ -201,6 +201,24 @@ def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict
         if lost := max(generation.lost, losses.get(generation.number, 0)):
             counts[generation.deployment]["switch_failure"] += lost
     return counts
+
+
+def book_unclosed_routes(situation: Situation, deployment: Deployment) -> None:
+    """Count what was inside the routes that a restore ended, just before the next ones open.
+
+    Its racks have dropped the old routes by now, and nothing is in flight. So what has not come out is lost.
+    """
+    if not deployment.has_unclosed_routes:
+        return
+    counts = packet_counts(situation.state)[deployment.id]
+    went_in = counts["entered"] + counts["replicated"]
+    came_out = counts.total() - went_in
+    if (lost := went_in - came_out) > 0:
+        add_to_totals(situation.state, deployment.id, counts={"switch_failure": lost})
+        situation.record(
+            "packets_lost", f"Up to {lost} packets were lost in the restore.", deployment=deployment.id
+        )
+    situation.update_deployment(deployment, has_unclosed_routes=False)
 
 
 # Registers

@@ -72,6 +72,8 @@ def _is_ready(situation: Situation, pending: Generation) -> bool:
 
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
+    if pending.release is not None:
+        accounts.book_unclosed_routes(situation, deployment)
     custody.pass_on(
         situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
     )

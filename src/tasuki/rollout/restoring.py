@@ -17,13 +17,18 @@ from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.routes import keep_room_of_detour
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Event, Generations, Node, Nodes, Release, State
+from tasuki.rollout.state import Event, Generations, Node, Nodes, Release, State, Tally, Totals
 from tasuki.rollout.stopping import without_routes
-from tasuki.rollout.totals import add_to_totals
+from tasuki.rollout.totals import add_to_totals, is_kept
 
 
-def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -> State:
-    """Return the state to start from. No running node has seen a serial above `after_serial`."""
+def restored(
+    saved: State, fabric: Fabric, *, after_serial: int, now_s: float, latest: State | None = None
+) -> State:
+    """Return the state to start from. No running node has seen a serial above `after_serial`.
+
+    `latest` is the state that it replaces, if that is the same store's.
+    """
     state = saved.draft()
     state.serial = max(state.serial, after_serial)
     for generation in state.generations.values():
@@ -38,6 +43,8 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for node in saved.tallies.keys() - fabric.neighbours.keys():
         accounts.retire_node(state, node, now_s)
+    if latest:
+        _keep_packet_counts(state, latest, now_s)
     for name, request in saved.maintenance.items():
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
@@ -54,12 +61,32 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     return state
 
 
+def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
+    """Let packet counts go on, as the running nodes' do. Only then can they show what the restore loses."""
+    for node, tally in latest.tallies.items():
+        if node in state.tallies and state.tallies[node].boot != tally.boot:
+            accounts.retire_node(state, node, now_s)
+        counts = {name: each for name, each in tally.counts.items() if is_kept(state, name)}
+        state.tallies[node] = replace(state.tallies.get(node, Tally(boot=tally.boot)), counts=counts)
+    for name in sorted(state.deployments.keys() & latest.deployments.keys()):
+        counts_so_far = latest.totals.get(name, Totals()).counts
+        state.totals[name] = replace(state.totals.get(name, Totals()), counts=counts_so_far)
+        if lost := sum(generation.lost for generation in latest.generations_of(name)):
+            add_to_totals(state, name, counts={"switch_failure": lost})
+        state.deployments[name] = replace(state.deployments[name], has_unclosed_routes=True)
+
+
 def _book_unsaved_registers(state: State, fabric: Fabric, now_s: float) -> None:
-    """Book the registers whose cells were on the switches, and so are in no backup."""
+    """Book the registers whose cells were on the switches, and so are in no backup.
+
+    One with no standby has an older copy in the store. It starts afresh all the same, like the others.
+    """
     situation = Situation(Network(fabric), state, Observed(), now_s)
     for deployment in state.deployments:
         if current := state.current(deployment):
             accounts.book_lost_registers(situation, current, {*current.routing.holders, *current.keepers})
+            for register in current.routing.holders:
+                state.saved_cells.pop(register, None)
 
 
 def misfits(state: State, fabric: Fabric) -> list[Reason]:

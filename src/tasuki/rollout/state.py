@@ -220,6 +220,8 @@ class Deployment:
     interim: int | None = None
     is_starting: bool = False
     load_at_stop: Load = field(default_factory=dict)
+    has_unclosed_routes: bool = False
+    """A restore has ended its routes without closing them, and what they lost is yet to be counted."""
     clears_counters_at: int | None = None
     """The version by which its counters are to be cleared, until they have been."""
 
