@@ -35,6 +35,7 @@ from tasuki.p4 import (
     unused_tables,
 )
 from tasuki.p4.presets import write_presets
+from tasuki.p4runtime.p4info import packet_out_bits
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
@@ -158,6 +159,7 @@ def compile_version(
         lineage=kept.lineage if kept else job.version,
         unused_registers=unused,
         unused_presets=digest(idle_bank) if idle else "",
+        packet_out_bits=packet_out_bits(program, request.p4info) if request.service.cpu_port else None,
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))

@@ -22,6 +22,11 @@ OVER_RATE = "cpu_over_rate"
 UNREAD = "cpu_unread"
 
 
+def fit_packet_outs(made_for: tuple[int, ...] | None, taken_by: tuple[int, ...] | None) -> bool:
+    """Say whether a version can take packet-outs made for another, by the widths in their headers."""
+    return None in (made_for, taken_by) or made_for == taken_by
+
+
 class Origin(NamedTuple):
     """The routes that a packet leaves or enters by. Their version decides its controller's header."""
 

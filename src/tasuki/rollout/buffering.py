@@ -21,6 +21,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.forwarding.cpu_port import fit_packet_outs
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
 from tasuki.place.network import View
@@ -221,6 +222,10 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     if begun.build == release.build:
         return True
     if isinstance(goal, Run) and not _is_new(goal):
+        return False
+    cpu_port = begun.chain.service.cpu_port
+    is_a_packet_out = isinstance(goal, Run) and cpu_port is not None and goal.in_port == cpu_port.port
+    if is_a_packet_out and not fit_packet_outs(begun.build.packet_out_bits, release.build.packet_out_bits):
         return False
     number = goal.in_port if isinstance(goal, Run) else goal.port
     return any(

@@ -101,6 +101,8 @@ class Build:
     compiler: int = COMPILER_VERSION
     unused_registers: tuple[Register, ...] = ()
     unused_presets: str = ""
+    packet_out_bits: tuple[int, ...] | None = None
+    """The widths in the header of a controller's packets, if it has a CPU port and they are known."""
 
     @property
     def registers(self) -> list[Register]:

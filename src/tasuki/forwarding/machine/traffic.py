@@ -7,7 +7,7 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
-from tasuki.forwarding.cpu_port import Origin, PacketsIn
+from tasuki.forwarding.cpu_port import Origin, PacketsIn, fit_packet_outs
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, has_room
@@ -364,7 +364,12 @@ class Traffic:
 
     def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
         """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
-        self._enter_again(place.vertex, _entrance_key(place.vertex, ingress), self._take_one_turn(place))
+        key, batches = _entrance_key(place.vertex, ingress), self._take_one_turn(place)
+        old, new = place.vertex.generation.routes, self._entrances[key].generation.routes
+        if isinstance(key, int) or fit_packet_outs(old.packet_out_bits, new.packet_out_bits):
+            self._enter_again(place.vertex, key, batches)
+        else:
+            self._count_out(place.vertex.tag, "no_path", sum(batch.packets for batch in batches))
 
     def _enter_again(self, vertex: Vertex, key: int | str, batches: list[Batch]) -> None:
         marked_frames = []

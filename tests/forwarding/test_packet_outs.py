@@ -1,0 +1,30 @@
+"""A controller's packets have the header of one version, and wait for a way like any others."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.fabric.service import NO_VNI
+from tests.forwarding.test_machine import Scene, frame
+from tests.forwarding.test_rebinding import fence, wake
+from tests.support.graphs import stateless
+
+
+def with_cpu_port(generation: int, header_bits: int):
+    routes = stateless(generation)
+    ports = tuple(replace(port, vni=NO_VNI) for port in routes["west"].ports)
+    return routes | {"west": replace(routes["west"], ports=ports, packet_out_bits=(header_bits,))}
+
+
+@pytest.mark.parametrize(("header_bits", "end"), [(16, "delivered"), (48, "no_path")])
+def test_buffered_packet_outs_enter_only_a_version_with_their_header(header_bits, end):
+    scene = Scene(with_cpu_port(1, 16))
+    scene.prepare(with_cpu_port(2, header_bits))
+    for name in "ac":
+        fence(scene, name)
+    assert scene.nodes["west"].enter_by_cpu_port("tenant", [frame(0, number) for number in range(5)])
+    scene.commit("west", "tenant", (1, 2))
+    for name in "ac":
+        wake(scene, name)
+    scene.tick_all()
+    assert scene.counts("tenant") == {"entered": 5, end: 5}
