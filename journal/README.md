@@ -124,6 +124,7 @@ Some of these name a part that is still open.
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
 - [A Write of 117 KB took gigabytes in the leader](bug-a-small-batch-filled-the-leader.md)
+- [A backup beside an upgrade took the state folder, and could end the cluster](bug-a-backup-took-the-folder-in-an-upgrade.md)
 - [A backup cleared the mark of excess](bug-a-backup-cleared-the-mark-of-excess.md)
 - [A backup's bid took the primary's rights away](bug-a-backup-took-the-primarys-rights.md)
 - [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
@@ -134,6 +135,7 @@ Some of these name a part that is still open.
 - [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)
 - [A closed relay kept its stream](bug-a-closed-relay-kept-its-stream.md)
 - [A command made its write twice, and undid a later one](bug-a-late-repeat-made-a-write-twice.md)
+- [A control named `tasuki` counted nothing, and its tables were hidden](bug-a-control-named-tasuki-counted-nothing.md)
 - [A controller kept nodes that it could not reach](bug-a-controller-kept-nodes-that-it-could-not-reach.md)
 - [A copied varbit had no split](bug-a-copied-varbit-had-no-split.md)
 - [A copy that a drain had just loaded could take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
@@ -165,6 +167,7 @@ Some of these name a part that is still open.
 - [A held version was shown as if it served](bug-a-held-version-was-shown-as-live.md)
 - [A hung worker stopped every decision](bug-a-hung-worker-stopped-the-leader.md)
 - [A jumbo frame overran the log](bug-a-jumbo-frame-overruns-the-log.md)
+- [A kept CRC's parameters went to another hash](bug-a-kept-crc-went-to-another-hash.md)
 - [A kept session did not reach a new clone from egress](bug-a-kept-session-missed-new-clones.md)
 - [A late endpoint called demand excess](bug-a-late-endpoint-called-demand-excess.md)
 - [A late switch called copies excess](bug-a-late-switch-called-copies-excess.md)
@@ -237,6 +240,7 @@ Some of these name a part that is still open.
 - [A restore that was cut short left no leader](bug-interrupted-restore.md)
 - [A resubmitted frame was changed](bug-a-resubmitted-frame-was-changed.md)
 - [A resume beside an edit erased a register](bug-a-resume-beside-an-edit-erased-a-register.md)
+- [A row that named a held version's member was confirmed, and packets did not meet it](bug-a-held-member-did-not-fit-the-serving-version.md)
 - [A row that was written again timed out early](bug-a-rewritten-row-timed-out-early.md)
 - [A segment passed the limit on work](bug-a-segment-passed-the-limit-on-work.md)
 - [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
@@ -263,6 +267,7 @@ Some of these name a part that is still open.
 - [A switch took its supervisor's port in an upgrade](bug-a-switch-took-its-supervisors-port.md)
 - [A switch was listed as drained while it carried traffic](bug-a-drained-switch-carried-traffic.md)
 - [A switch with no links kept its copies](bug-a-switch-with-no-links-kept-its-copies.md)
+- [A switch's loader kept its sockets, so the switch could not restart](bug-a-loader-kept-its-switchs-sockets.md)
 - [A tenant that was added again was given its predecessor's answer to a write](bug-tenant-inherited-write-receipts.md)
 - [A tenant who kept editing held a drain](bug-a-tenant-who-kept-editing-held-a-drain.md)
 - [A tenant's own reads could end its stream](bug-a-read-rate-ended-a-stream.md)
@@ -289,11 +294,14 @@ Some of these name a part that is still open.
 - [An abandoned `VERIFY_AND_COMMIT` cleared counters up to 2 s late](bug-an-abandoned-commit-cleared-late.md)
 - [An answered write was not live in a partition](bug-an-answered-write-was-not-live-in-a-partition.md)
 - [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
+- [An edit and a quick undo sent acknowledged digests again](bug-an-undo-sent-old-digests-again.md)
 - [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
 - [An edit of entries waited 30 s for a spare copy](bug-an-edit-of-entries-waited-for-a-spare.md)
 - [An edit of the controller's headers mangled packet-ins and packet-outs](bug-an-edit-mangled-packet-ins.md)
+- [An edit slipped through a pause, and erased a register](bug-an-edit-slipped-through-a-pause.md)
 - [An edit that kept a register, but no longer used it, erased it](bug-an-unused-register-was-erased.md)
 - [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
+- [An edit that moved the CPU port lost packet-ins](bug-a-moved-cpu-port-lost-packet-ins.md)
 - [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
 - [An edit whose caller gave up took rows that it could not hold](bug-a-cancelled-edit-took-a-misfit.md)
 - [An edit with keep_entries reverted a value set](bug-an-edit-reverted-a-value-set.md)
@@ -410,6 +418,7 @@ Some of these name a part that is still open.
 - [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
 - [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)
 - [With no token, pipelined requests filled an orchestrator](bug-pipelined-requests-filled-the-leader.md)
+- [Workers saw no switch as down](bug-workers-saw-no-switch-as-down.md)
 - [`apply --force` did not heal a damaged split or bank](bug-apply-does-not-heal.md)
 - [`plan` said "no change" of another `fan_out` or P4Info](bug-plan-hid-fan-out-and-p4info.md)
 - [`plan` said "no change" of edits that changed packets, or failed on a sound file](bug-plan-hides-changes.md)

@@ -7,7 +7,8 @@ copy, or restored from an earlier backup.
 
 **Fix.** Each leader and each restore begins a stretch with a random name, and notes where the last one ended (`control/lineage.py`). A
 backup is replaced only by a store that has been through its commit, unless it never held anything. One identity for a store lost, since an
-old copy shares it. A backup of 0.3.0 is replaced only by a store that was upgraded or restored from at least as far.
+old copy shares it. A backup of 0.3.0 is never replaced by a store that this
+version has led. At first serials were compared there, but a review of this fix lost 500 written rows that way: writes raise no serial.
 
 **Test.** `test_a_store_that_went_another_way…`, `test_a_store_continues_its_own_backups…` and `test_nor_does_a_new_store…` in
 `tests/cluster/test_backups.py`.

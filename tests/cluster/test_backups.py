@@ -122,7 +122,7 @@ def test_a_store_that_went_another_way_never_replaces_a_backup_however_far_it_ge
         assert (store(rig, "backup", monday).returncode == 0) == (fate != "lost")
 
 
-def test_a_store_continues_its_own_backups_from_before_lineages_and_from_many_leaders_ago(rig, tmp_path):
+def test_a_store_continues_its_own_backups_from_many_leaders_ago_and_none_from_before_lineages(rig, tmp_path):
     def led(copy, *, terms):
         for _ in range(terms):
             change = lineage.new_stretch(copy.values, after_commit=copy.last_commit)
@@ -134,9 +134,9 @@ def test_a_store_continues_its_own_backups_from_before_lineages_and_from_many_le
     unnamed = replace(saved, values={key: value for key, value in saved.values.items() if key != "lineage"})
     for terms in (1, 256, 257, 300):
         assert not recovery.is_behind(led(saved, terms=terms), saved)
-        assert not recovery.is_behind(led(unnamed, terms=terms), unnamed)
+        assert recovery.is_behind(led(unnamed, terms=terms), unnamed)  # Its serial hides written rows.
         assert recovery.is_behind(led(unnamed, terms=terms), saved)
-    assert recovery.is_behind(saved, unnamed)  # It began empty, and so is not the store that was upgraded.
+    assert recovery.is_behind(saved, unnamed)
 
 
 def test_a_blank_store_is_behind_a_backup_however_far_it_has_counted(rig, tmp_path):

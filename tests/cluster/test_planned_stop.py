@@ -21,6 +21,7 @@ from tasuki.cluster import RunningCluster, StateFolder
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.requests import Upgrade, ask
 from tasuki.cluster.service import ask_for_a_stop
+from tasuki.errors import ConflictError
 from tasuki.fabric import dump_fabric
 from tasuki.software import THIS_SOFTWARE
 from tests.cluster.test_old_state import FRAME, mark_of
@@ -221,6 +222,23 @@ def test_a_request_waits_while_the_supervisor_becomes_another_version(tmp_path):
         rig.cluster.stop(RACKS[0])
         ask(StateFolder(tmp_path / "state"), Upgrade(THIS_SOFTWARE, sys.executable))
         rig.cluster.start(RACKS[0])
+
+
+def test_the_state_folder_is_held_throughout_an_upgrade(tmp_path):
+    state = StateFolder(tmp_path / "state")
+    with with_a_written_register(tmp_path) as (supervisor, rig):
+        ask(state, Upgrade(THIS_SOFTWARE, sys.executable))
+        eventually(lambda: b"--take-over" in Path(f"/proc/{supervisor.pid}/cmdline").read_bytes())
+        supervisor.send_signal(signal.SIGSTOP)
+        try:
+            with pytest.raises(ConflictError, match="already running"), state.held():
+                pass
+        finally:
+            supervisor.send_signal(signal.SIGCONT)
+        rig.cluster.stop("controller-0")  # The next version answers.
+        rig.cluster.start("controller-0")
+    with state.held():  # No child has kept the lock.
+        pass
 
 
 def test_a_signal_just_after_an_upgrade_has_begun_makes_a_planned_stop(tmp_path):

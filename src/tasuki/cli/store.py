@@ -80,7 +80,7 @@ def backup(
     with suppress(FileNotFoundError, InputError, DamagedError):  # Then there is no good backup to spare.
         if recovery.is_behind(copy, store.read_backup(file)):
             raise ConflictError(
-                f"{file} holds changes that this store has not been through, so it was not replaced. "
+                f"{file} may hold changes that this store has not been through, so it was not replaced. "
                 "If the store was lost, restore that backup. Otherwise give another file."
             )
     asyncio.run(store.write_backup(copy, file))

@@ -293,6 +293,9 @@ class Service:
         for name, member in self._members.items():
             if self._supervisor.boot_of(name) and not member.is_running:
                 raise ConflictError(f"{name} is waiting to join the store. Upgrade once it has.")
+        if (lock := self._state.lock) is not None:
+            os.set_inheritable(lock, True)
+            inheritance = msgspec.structs.replace(inheritance, lock=lock)
         replace_file(self._state.inheritance_file, msgspec.json.encode(inheritance), durable=False)
         log.info("becoming another version", version=upgrade.software.version, python=upgrade.python)
         signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)  # They wait until the next version listens.

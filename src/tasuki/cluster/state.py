@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
+from typing import TextIO
 from urllib.parse import quote
 
 import msgspec
@@ -66,6 +67,8 @@ class StateFolder:
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
         self.code_folder = self.path / "machine-code"
+        self.lock: int | None = None
+        """The descriptor of the lock, while this process holds the folder."""
 
     def log_file(self, name: str) -> Path:
         return self.path / "logs" / f"{quote(name, safe='')}.log"
@@ -94,13 +97,15 @@ class StateFolder:
         replace_file(self.info_file, msgspec.json.encode(info), durable=False)
 
     @contextmanager
-    def held(self, *, is_running: bool = False) -> Iterator[None]:
+    def held(self, *, is_running: bool = False, inherited_lock: int | None = None) -> Iterator[None]:
         """Create the folder, and keep every other supervisor and every other user out of it.
 
-        If its cluster `is_running`, this process held the folder before it became another version.
+        If its cluster `is_running`, this process held the folder before it became another version. It
+        has not let go meanwhile, or a command would take the cluster for stopped: see `inherited_lock`.
         """
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with self._private(), (self.path / "lock").open("w") as lock:
+        with self._private(), self._open_lock(inherited_lock) as lock:
+            os.set_inheritable(lock.fileno(), False)
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -108,10 +113,15 @@ class StateFolder:
             (self.path / "logs").mkdir(exist_ok=True)
             if not is_running:
                 self.info_file.unlink(missing_ok=True)
+            self.lock = lock.fileno()
             try:
                 yield
             finally:
+                self.lock = None
                 self.info_file.unlink(missing_ok=True)
+
+    def _open_lock(self, inherited: int | None) -> TextIO:
+        return (self.path / "lock").open("w") if inherited is None else os.fdopen(inherited, "w")
 
     @contextmanager
     def _private(self) -> Iterator[None]:

@@ -72,8 +72,8 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
 
 def up_again(state: StateFolder, conduct: Conduct) -> None:
     """Carry on where an earlier version of this very process left off (see `upgrade`)."""
-    with state.held(is_running=True), closing(PortClaims()) as ports:
-        inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=Inheritance)
+    inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=Inheritance)
+    with state.held(is_running=True, inherited_lock=inheritance.lock), closing(PortClaims()) as ports:
         blueprint, machine = Blueprint.read(state.blueprint_file), inheritance.machine
         is_alone = list(blueprint.machines) == [LOCAL_MACHINE] and not blueprint.authority
         for process in blueprint.processes.values() if is_alone else ():

@@ -12,21 +12,15 @@ from dataclasses import dataclass, replace
 
 import msgspec
 
-from tasuki.control import ledger
-
 _KEY = "lineage"
 _MOST_STRETCHES = 256
 
 
 @dataclass(frozen=True, slots=True)
 class Lineage:
-    """`ended` has the name and the last commit of each earlier stretch, but for the first `forgotten`.
-
-    `first_serial` is what the store had counted when it got its `identity`: 0, unless it was upgraded.
-    """
+    """`ended` has the name and the last commit of each earlier stretch, but for the first `forgotten`."""
 
     identity: str
-    first_serial: int
     stretch: str
     ended: tuple[tuple[str, int], ...] = ()
     forgotten: int = 0
@@ -54,5 +48,5 @@ def new_stretch(stored: Mapping[str, bytes], *, after_commit: int) -> dict[str, 
         kept = ended[-_MOST_STRETCHES:]
         lineage = replace(past, stretch=name, ended=kept, forgotten=past.forgotten + len(ended) - len(kept))
     else:
-        lineage = Lineage(identity=name, first_serial=ledger.serial_of(stored), stretch=name)
+        lineage = Lineage(identity=name, stretch=name)
     return {_KEY: msgspec.msgpack.encode(lineage)}

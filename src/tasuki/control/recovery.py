@@ -45,8 +45,8 @@ def is_behind(copy: Backup, earlier: Backup) -> bool:
         return not ours or not ours.continues(
             theirs, commit=copy.last_commit, earlier_commit=earlier.last_commit
         )
-    if ours:  # The earlier copy is from before lineages, so the store must have been that far even then.
-        return ours.first_serial < old.serial
+    if ours:  # Nothing shows where the earlier copy came from. It is also the only way back to its version.
+        return True
     return new.serial < old.serial or (_is_blank(new) and bool(old.deployments or old.tenants))
 
 

@@ -60,9 +60,13 @@ class Life(msgspec.Struct, frozen=True):
 
 
 class Inheritance(msgspec.Struct, frozen=True):
-    """`stopped` has the processes that are to stay down, each with its last pid."""
+    """`stopped` has the processes that are to stay down, each with its last pid.
+
+    `lock` is the open descriptor that holds the state folder.
+    """
 
     machine: str = ""
     fork_servers: tuple[Pipes, ...] = ()
     lives: dict[str, Life] = {}
     stopped: dict[str, int] = {}
+    lock: int | None = None
