@@ -253,6 +253,7 @@ Some of these name a part that is still open.
 - [A split mangled negative arguments](bug-a-split-mangled-negative-arguments.md)
 - [A stall in a flip reordered a flow](bug-a-stall-in-a-flip-reordered-a-flow.md)
 - [A standby replaced a silent owner though no packet could reach it](bug-a-standby-replaced-its-owner-in-vain.md)
+- [A standby that had been away stood in with old cells](bug-a-stale-standby-stood-in.md)
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
@@ -342,6 +343,7 @@ Some of these name a part that is still open.
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
 - [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)
+- [In a partition, owner and standby both ran](bug-both-holders-ran-in-a-partition.md)
 - [Listed rows did not come in the order in which they win](bug-listed-rows-changed-their-order.md)
 - [Listing entries silenced the leader](bug-listing-groups-silenced-the-leader.md)
 - [Many skips made segments that could not be loaded](bug-many-skips-made-unloadable-segments.md)
@@ -416,6 +418,7 @@ Some of these name a part that is still open.
 - [While `tasuki up` still counted as starting, one signal or one death lost every register](bug-a-signal-during-the-start-lost-registers.md)
 - [With `copies: 1`, one crash emptied a register](bug-one-copy-crash-emptied-registers.md)
 - [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
+- [With no leader, one dead relay ended a register's replication](bug-a-dead-relay-ended-replication.md)
 - [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)
 - [With no token, pipelined requests filled an orchestrator](bug-pipelined-requests-filled-the-leader.md)
 - [Workers saw no switch as down](bug-workers-saw-no-switch-as-down.md)

@@ -1,33 +1,33 @@
 # Open: a standby lacks what its owner wrote while they were cut apart
 
-**Seen.** In the simulator, with cuts and no crash, a counting register repeats some numbers. The loss is reported. The promise check saw a flow count
-from 291 to 300 twice, 4 s after a cut had healed, and the report had come before those writes. A review of the fixes for registers got the same order of
-events in the simulator, in 4 of 150 partitions: an owner that has been replaced runs what still reaches it until it hears of that.
+**Seen.** In the simulator, with cuts and no crash, a counting register repeats some numbers. The loss is reported. The promise check and a review of the fixes for registers saw it too.
 
-**Cause.** The standby stands in for a silent owner, and the owner goes on without a silent standby. So in a partition both may run, and an owner that
-falls silent after their route has broken has writes that nobody else has.
+**What was mended.** [A frozen owner](bug-a-frozen-owner-kept-its-latest-writes.md) has sent its writes ahead of its packets. [A dead relay](bug-a-dead-relay-ended-replication.md) no longer ends
+replication. [A standby that has missed writes](bug-a-stale-standby-stood-in.md) does not stand in. And [at most one holder goes on](bug-both-holders-ran-in-a-partition.md) once it has noticed a partition.
 
-**What can still be mended.** A tester of the fixes for registers killed the one leaf that relays the owner's writes, with no leader. Other leaves still
-joined owner and standby, and 200 later writes were lost when the owner was paused. The writes have one route and no backup, while the witness's route stays
-alive. They could go by that one, and nobody has tried yet. The test below is this case. The argument that follows covers neither it nor a replaced owner that still runs.
+**What is left.**
 
-**Why a true partition has no fix.** A switch without power, and one that is cut off, look the same from outside: silent. Take an owner and a standby that each
-hear nothing of the other, and a packet for each.
+1. An owner runs packets until it notices a cut, which takes up to about a second if that is silent. If the standby then takes over, it lacks those writes.
+2. A leader makes an owner of the holder that it can reach. If that is the one that stopped, because the partition cut only its own links of the two routes, the other is still running.
+3. Where no two routes share no switch, both holders go on as before, or one dead relay would stop the deployment.
 
-- If the other has crashed, the packet has a path, and the brief forbids dropping it. So each must run its packet, and with no leader too.
-- If they are only cut apart, neither can tell, and so each does the same. The second packet then misses the first one's write.
+**Why the second and the third have no fix.** A machine without power, and one that is cut off, look the same from outside: silent. Take a cell that two flows share, and a partition with a holder and a flow on each side.
 
-To make packets wait for the standby's acknowledgement changes nothing, since the owner must stop waiting when that stays away. A majority of three holders,
-or a lease from the leader, would keep every write, and would drop packets that have a path whenever two holders, or one and the leader, fail. The default
-of two copies has no majority at all. So the packets go on, and the loss is reported.
+- If the other side has lost its power, a side's packets have a path, and the brief forbids dropping them. So the side with the leader must go on, whichever holder it has.
+- A holder that has lost only the other holder must go on with no leader, since backups cover any one failure. It cannot tell that from a partition that has the other holder, and the leader, behind the same links.
 
-**What was mended.** [A frozen owner](bug-a-frozen-owner-kept-its-latest-writes.md) has sent its writes ahead of its packets. A standby with no cells does not stand in, and one
-that wakes first waits 1 s for its owner.
+So both run, and one side's packets miss the other's writes. To stop either breaks the brief's fifth promise after a mere crash.
 
-**Test.** `test_no_write_is_lost_when_the_owner_is_cut_off_from_its_standby_and_then_from_all` in `tests/forwarding/test_machine.py` is expected to fail.
+**Why the first was not mended.** Each packet would have to wait in the owner until the standby has acknowledged its writes, and be run again elsewhere if that stays away. That is a round trip for every
+packet, and a new stage in the native datapath. It would shorten nothing in the other two cases.
+
+| option | why it lost |
+|---|---|
+| Merge the two sides' cells when they meet | It gives states that the program cannot reach. Two sides of a NAT give out the same port, and the merged tables send one flow's replies to the other for good. Nothing says which cells belong together. |
+| No takeover while the owner is silent together with a rack | A machine with a rack usually has its leaves, and so often an owner. Its loss of power would stop all other racks' flows until an operator stepped in. |
+| A lease from the leader | Packets would stop whenever the control plane did. |
+
+**Why the report can be wrong.** While the owner is silent, nobody knows whether it has later writes. So `register_losses` says that writes *may* have been lost, when the standby takes over.
+
+**Test.** `test_no_write_is_lost_before_an_owner_notices_a_cut` in `tests/forwarding/test_standbys.py` is expected to fail.
 `tests/simulator/test_registers.py` checks that nothing else costs a write.
-
-**Cost.** After a silence of both holders, flows wait up to 1 s longer if the owner stays away.
-
-The promise check at 670c1c1 saw it twice in one run, with the owner cut off together with its sending rack: 412 and 903 writes were undone. Of those, 45 and 50
-were of packets sent up to 1 s after the healing, which [promises.md](../docs/promises.md) rules out.

@@ -389,7 +389,6 @@ def test_a_standby_that_once_took_over_gets_its_idle_owners_cells_again():
     assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
 
 
-@pytest.mark.xfail(reason="A standby lacks what its owner wrote while they were cut apart.", strict=True)
 def test_no_write_is_lost_when_the_owner_is_cut_off_from_its_standby_and_then_from_all():
     scene = Scene(stateful(1, "b"))
     scene.cut("b", "d")

@@ -1,5 +1,6 @@
 """A register's cells are dropped only once newer holders have them. Silence is not death."""
 
+import contextlib
 from dataclasses import replace
 
 import pytest
@@ -88,6 +89,41 @@ def test_an_owner_that_wakes_just_after_its_standby_keeps_its_latest_writes():
     rest(cluster, 0.7)
     wake(cluster, owner)
     rest(cluster, 2)
+    expect_counting_to_go_on(cluster)
+
+
+def test_a_leader_does_not_replace_a_silent_owner_by_a_standby_that_has_missed_its_writes():
+    cluster = counting_cluster()
+    owner, standby = holders(cluster)
+    pause(cluster, [standby])
+    with cluster.stalled():
+        cluster.wait(2)
+        rest(cluster, 0.5)
+        pause(cluster, [owner])
+        rest(cluster, 3)
+    rest(cluster, 2)
+    wake(cluster, standby)
+    cluster.wait(10)
+    wake(cluster, owner)
+    expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.parametrize("is_leader_stalled", [True, False])
+def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_leader_stalled):
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "X", racks=(0, 1, -1))
+    cluster.wait(1)
+    rest(cluster, 0.5)
+    owner, standby = holders(cluster)
+    rack = min(cluster.fabric.endpoints)
+    side = {owner, rack, *cluster.fabric.endpoints[rack].switches} - {standby}
+    neighbours = cluster.fabric.neighbours
+    cluster.wiring.cut |= {frozenset((a, b)) for a in side for b in set(neighbours[a]) - side}
+    with cluster.stalled() if is_leader_stalled else contextlib.nullcontext():
+        rest(cluster, 2)  # Until it has noticed.
+        cluster.wait(5)
+        cluster.wiring.cut.clear()
+        cluster.wait(1)
     expect_counting_to_go_on(cluster)
 
 

@@ -56,7 +56,7 @@ class Graph:
         return Hop(node, len(self._entries[node]) - 1)
 
     def stream(self, path, export, registers):
-        hop = self.add(path[-1], Import(registers, export.hand_over), watched=True)
+        hop = self.add(path[-1], Import(registers, export.hand_over, export.relays), watched=True)
         for node in reversed(path[1:-1]):
             hop = self.add(node, Forward(), {0: (hop,)}, watched=True)
         self.add(path[0], export, {0: (hop,)}, watched=True)
@@ -114,8 +114,9 @@ def stateful(generation, owner, *, earlier="", between="", **options):
     detour = graph.add("c", Forward(), {0: (run, spare)})
     first = graph.add("a", Forward(), {0: (run, detour, spare)})
     graph.add("west", Ingress(1, (1.0,)), {0: (first, detour)})
-    graph.stream([owner, *between, standby], Export((COUNT,)), (COUNT,))
-    graph.stream([owner, "c", standby], Export((), witness_of=(COUNT,)), (COUNT,))
+    relays = (None, None) if "c" in between else (len(between), 1)
+    graph.stream([owner, *between, standby], Export((COUNT,), relays=relays[0]), (COUNT,))
+    graph.stream([owner, "c", standby], Export((), witness_of=(COUNT,), relays=relays[1]), (COUNT,))
     for holder in earlier:
         graph.stream([holder, "a", owner], Export((COUNT,), hand_over=True), (COUNT,))
     return graph.routes()

@@ -97,23 +97,29 @@ class Resume(_Action, frozen=True):
 class Export(_Action, frozen=True):
     """Streams this node's cells of some registers along group 0, until nothing here can change them.
 
-    A hand-over waits only for earlier generations. With no registers it is a witness: it sends
-    nothing, and closes with the registers named in `witness_of`.
+    A hand-over waits only for earlier generations. With no registers it is a witness: it closes
+    with the registers named in `witness_of`, and sends their cells only if their own route has broken.
+
+    On two routes to a standby that share no switch, `relays` is the number of switches between the ends.
+    Without it, owner and standby may both run once their routes have broken. See `machine/standbys.py`.
     """
 
     registers: tuple[Register, ...]
     hand_over: bool = False
     witness_of: tuple[Register, ...] = ()
+    relays: int | None = None
 
 
 class Import(_Action, frozen=True):
     """Applies a stream of cells. Until it closes, these registers may not be used here.
 
     If a hand-over closes with some of its stream missing, they may not be used in its generation at all.
+    `relays` is that of its `Export`.
     """
 
     registers: tuple[Register, ...]
     hand_over: bool = False
+    relays: int | None = None
 
 
 Action = Ingress | Forward | Run | Deliver | Resume | Export | Import

@@ -149,12 +149,32 @@ class Repeat(_Message, frozen=True):
 
 
 class Repeated(_Message, frozen=True):
-    """An attempt's cells have been sent ahead of this, and had these stamps."""
+    """An attempt's cells have been sent ahead of this, and had these stamps, which may be their last."""
 
     generation: int
     entry: int
     attempt: int
     stamps: tuple[Stamp, ...]
+    is_final: bool = False
+
+
+class Broken(_Message, frozen=True):
+    """A route of register writes has a dead link, beyond so many relays. If it `goes_back` along that route,
+    `entry` is an index on the sender.
+    """
+
+    generation: int
+    entry: int
+    relays: int
+    goes_back: bool
+
+
+class Ahead(_Message, frozen=True):
+    """An owner has this stamp, and no route to its standby. That must not stand in without. It is flooded."""
+
+    generation: int
+    register: str
+    stamp: Stamp
 
 
 class Goodbye(_Message, frozen=True):
@@ -179,5 +199,7 @@ GenerationMessage = (
     | Writes
     | Repeat
     | Repeated
+    | Broken
+    | Ahead
 )
 Message = GenerationMessage | Commit | Stuck | Ping | Pong

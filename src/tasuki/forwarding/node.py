@@ -169,7 +169,8 @@ class Progress:
 
     `balance` is the packets that entered or were copied here, less those delivered or dropped here.
     `took_over` names registers that a standby here has used, `confirmed` those of which this holder has a
-    whole copy, and `lacking` those that it cannot run for want of one.
+    whole copy, and `lacking` those that it cannot run for want of one. `ahead` has the latest stamp that an
+    owner is known here to have had when its routes broke. Its standby is `behind` while it lacks that.
 
     `admitted` is the packets that went from each endpoint to its switches, and from each copier to its
     neighbours. Both ends count them, so that the number outlives either. An invited endpoint is listed there
@@ -187,6 +188,8 @@ class Progress:
     severed: Mapping[str, int] = field(default_factory=dict)
     restored: Mapping[str, int] = field(default_factory=dict)
     confirmed: frozenset[str] = frozenset()
+    ahead: Mapping[str, tuple[int, int]] = field(default_factory=dict)
+    behind: frozenset[str] = frozenset()
 
     @property
     def down(self) -> frozenset[str]:

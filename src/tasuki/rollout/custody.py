@@ -34,7 +34,8 @@ Hosts = tuple[tuple[str, ...], ...]
 def replica_sets(situation: Situation, generation: Generation, register: str) -> list[ReplicaSet]:
     """List those who have had a register's cells since they were last confirmed, the newest first.
 
-    Even a stale report will do, since a node never takes back that it has confirmed or taken over.
+    Even a stale report will do, since a node never takes back that it has confirmed or taken over. A standby
+    that is behind counts only once its owner has lost the cells.
     """
     earlier = list(generation.keepers.get(register, ()))
     holders, number = generation.routing.holders.get(register), generation.number
@@ -46,7 +47,9 @@ def replica_sets(situation: Situation, generation: Generation, register: str) ->
     took_over = tuple(node for node, progress in reports.items() if register in progress.took_over)
 
     if register not in generation.keepers or not confirmed.isdisjoint(standbys):
-        own = [ReplicaSet(holders, number, is_whole=True)]
+        is_behind = any(_is_behind(situation, generation, standby, register) for standby in standbys)
+        sets = ((owner,), standbys) if is_behind else (holders,)
+        own = [ReplicaSet(switches, number, is_whole=True) for switches in sets]
     elif earlier and earlier[0].switches == holders:
         own, earlier = [replace(earlier[0], is_whole=earlier[0].is_whole or owner in confirmed)], earlier[1:]
     else:
@@ -56,6 +59,19 @@ def replica_sets(situation: Situation, generation: Generation, register: str) ->
     if took_over:
         own.insert(0, ReplicaSet(took_over, number, is_whole=True))
     return [*own, *earlier]
+
+
+def _is_behind(situation: Situation, generation: Generation, standby: str, register: str) -> bool:
+    """Say whether an owner has gone on without its standby, which is not known to have caught up since."""
+    own = situation.progress(standby, generation)
+    if own and register in own.behind:
+        return True
+    heard_of = own.ahead.get(register, (0, 0)) if own else (0, 0)
+    for node in generation.routing.entries if generation.number in situation.observed.troubled else ():
+        progress = situation.progress(node, generation)
+        if progress and progress.ahead.get(register, heard_of) > heard_of:
+            return True
+    return False
 
 
 def needed(situation: Situation, generation: Generation | None, register: str) -> list[tuple[str, ...]]:

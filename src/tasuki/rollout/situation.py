@@ -231,7 +231,7 @@ def _standing(report: NodeReport) -> object:
     progress = {}
     for number, each in report.generations.items():
         down = each.cut and each.down
-        registers = each.took_over, each.lacking, each.confirmed
+        registers = each.took_over, each.lacking, each.confirmed, each.ahead, each.behind
         progress[number] = each.phase, each.cut, down, registers, each.buffered
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress, report.probed
 

@@ -47,7 +47,7 @@ class Closing:
         for vertex in generation.vertices:
             action = vertex.entry.action
             if isinstance(action, Export) and action.hand_over:
-                self._export(self._registers.begin_hand_over(vertex))
+                self.export(self._registers.begin_hand_over(vertex))
             elif isinstance(action, Deliver):
                 self._deliveries[vertex] = None
                 self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
@@ -141,15 +141,23 @@ class Closing:
     def receive_writes(self, vertex: Vertex, writes: Writes) -> None:
         register, stamp, cells = writes.register, writes.stamp, writes.cells
         if isinstance(vertex.entry.action, Forward):
-            self._export([Update(vertex, register, stamp, cells, writes.replace)])
+            self.export([Update(vertex, register, stamp, cells, writes.replace)])
         elif isinstance(vertex.entry.action, Import) and any(r.id == register for r in vertex.registers):
             self.account()
-            self._export(self._registers.apply(register, stamp, cells, replace=writes.replace))
+            self.export(self._registers.apply(register, stamp, cells, replace=writes.replace))
             if writes.replace and not vertex.entry.action.hand_over:
                 vertex.generation.confirmed.add(register)
                 self.changed = True
             if writes.replace:
                 self.examine(self._registers.sharing(vertex))
+            if vertex.generation.behind:
+                self.review_lag(vertex.generation)
+
+    def review_lag(self, generation: Generation) -> None:
+        """Notes with which registers a standby is behind, and has its entries act on that."""
+        if (behind := self._registers.behind(generation)) != generation.behind:
+            generation.behind, self.changed = behind, True
+            self.examine(generation.vertices)
 
     def account(self) -> None:
         """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
@@ -161,7 +169,7 @@ class Closing:
         """Stamps and exports what has been written to a `Run`'s registers."""
         generation, action = run.generation, run.entry.action
         reported = len(generation.took_over)
-        self._export(self._registers.note_use(run, standby=isinstance(action, Run) and action.standby))
+        self.export(self._registers.note_use(run, standby=isinstance(action, Run) and action.standby))
         self.changed |= len(generation.took_over) > reported
 
     def retire(self, vertex: Vertex) -> None:
@@ -208,17 +216,22 @@ class Closing:
 
         A standby is judged as soon as it has packets, and an owner once it need wait no longer.
         """
+        if not (vertex.holding or vertex.lacks_cells) and self._registers.may_have_a_rival(vertex):
+            self.account()
+            vertex.holding = True
+            self._traffic.open(vertex)
         is_due = bool(vertex.held) if vertex.segment_to_claim is not None else not self._must_wait(vertex)
         if not (vertex.lacks_cells or (vertex.holding and is_due)):
             return
         lacks_cells = self._registers.lacks_cells(vertex, standby=run.standby)
+        lacks_cells = lacks_cells or self._registers.may_have_a_rival(vertex)
         if lacks_cells != vertex.lacks_cells:
             if not lacks_cells:
                 self._traffic.hold_again(vertex)
             vertex.lacks_cells, self.changed = lacks_cells, True
         if not (lacks_cells or run.standby or vertex.is_deposed):
             self.account()
-            self._export(self._registers.begin_owning(vertex))
+            self.export(self._registers.begin_owning(vertex))
             self.changed = True
 
     def may_claim(self, generation: Generation, segment: int) -> bool:
@@ -383,6 +396,8 @@ class Closing:
             self.account()
         if isinstance(action, Export):
             vertex.whole = True
+            if vertex.is_witness:
+                self.export(self._registers.last_cells(vertex))
         elif isinstance(action, Import) and not vertex.whole:
             broken = generation.broken_hand_overs if action.hand_over else generation.broken_standby_streams
             broken.append(vertex)
@@ -400,7 +415,7 @@ class Closing:
         generation.open_vertices -= 1
         self.changed |= not generation.open_vertices
 
-    def _export(self, updates: Iterable[Update]) -> None:
+    def export(self, updates: Iterable[Update]) -> None:
         for vertex, register, stamp, cells, replace in updates:
             if hop := vertex.hop_for_writes:
                 tag = vertex.generation.routes.first_tags[hop.node] + hop.entry

@@ -24,9 +24,12 @@ from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, Registers, StandbyRoute
+from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
+    Ahead,
     Bind,
+    Broken,
     Claim,
     Close,
     Commit,
@@ -100,8 +103,11 @@ class NodeMachine:
         self._committed: dict[str, Commit] = {}
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
-        self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
-        self._hand_overs = HandOvers(self._traffic, self._closing, self._registers, self._committed)
+        self._standbys = Standbys(self._traffic, self._closing, self._registers)
+        self._rebinding = Rebinding(self._traffic, self._closing, self._standbys, self._committed)
+        self._hand_overs = HandOvers(
+            self._traffic, self._closing, self._registers, self._standbys, self._committed
+        )
         self._invitations = Invitations()
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
@@ -294,11 +300,8 @@ class NodeMachine:
             self._rebinding.claim(generation, message.segment)
         elif isinstance(message, Resumed):
             self._closing.note_resumed(generation, message.switch)
-        elif isinstance(message, Repeat):
-            self._hand_overs.receive_repeat(neighbour, generation, message)
-        elif isinstance(message, Repeated):
-            if vertex := self._route_of_writes(neighbour, generation, message):
-                self._hand_overs.receive_repeated(vertex, message)
+        elif isinstance(message, Repeat | Repeated | Broken | Ahead):
+            self._receive_about_writes(neighbour, generation, message)
         elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
             self._hand_overs.receive_cells(vertex, message)
         elif isinstance(message, Refuse):
@@ -312,6 +315,18 @@ class NodeMachine:
             self._receive_on_edge(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
+
+    def _receive_about_writes(
+        self, neighbour: str, generation: Generation, message: Repeat | Repeated | Broken | Ahead
+    ) -> None:
+        if isinstance(message, Repeat):
+            self._hand_overs.receive_repeat(neighbour, generation, message)
+        elif isinstance(message, Broken):
+            self._standbys.receive_broken(neighbour, generation, message)
+        elif isinstance(message, Ahead):
+            self._standbys.hear_ahead(generation, message)
+        elif vertex := self._route_of_writes(neighbour, generation, message):
+            self._hand_overs.receive_repeated(vertex, message)
 
     def end_session(self, neighbour: str) -> None:
         """The session has died, or could not be opened."""
@@ -344,6 +359,8 @@ class NodeMachine:
         self._closing.account()
         self._traffic.unstamped = False
         self._closing.tick()
+        for generation in self._generations.values():
+            self._standbys.announce(generation)
 
     def deliver_all(self) -> bool:
         """For an endpoint that has had its last packet. To be called until it says that it holds none."""
@@ -373,6 +390,7 @@ class NodeMachine:
             if closing.may_claim(generation, segment):
                 self._rebinding.claim(generation, segment)
         if closing.to_examine or traffic.buffer.news:
+            self._standbys.review(list(closing.to_examine))
             closing.settle()
             self._awaited = None
         notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
@@ -562,6 +580,7 @@ class NodeMachine:
         if run and cells:
             cells.apply(records)
             self._closing.note_use(run)
+            self._standbys.announce(run.generation)
 
     # Generations
 

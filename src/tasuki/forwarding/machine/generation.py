@@ -35,13 +35,16 @@ class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`.
 
     A `Run` that `lacks_cells` buffers its packets, until it has them or a later generation takes over.
-    At both ends of a hand-over, `attempt` is the last repetition of it that is over.
+    At both ends of a hand-over, `attempt` is the last repetition of it that is over. On a route of register
+    writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
     `run_s` was at its first turn since.
     """
 
     __slots__ = (
         "attempt",
+        "break_after",
+        "break_before",
         "closed",
         "deferred_from_s",
         "entered_in",
@@ -74,6 +77,8 @@ class Vertex:
         self.lacks_cells = False
         self.attempt = 0
         self.sent_stamps: tuple[Stamp, ...] = ()
+        self.break_before: int | None = None
+        self.break_after: int | None = None
         self.whole = False
         self.closed = False
         self.has_refused = self.has_softened = False
@@ -110,6 +115,25 @@ class Vertex:
     def is_owner(self) -> bool:
         action = self.entry.action
         return isinstance(action, Run) and not action.standby and bool(self.registers)
+
+    @property
+    def is_broken(self) -> bool:
+        """Whether register writes that it sends are known not to reach the end of their route."""
+        return self.break_after is not None
+
+    @property
+    def finds_far_end_gone(self) -> bool:
+        """Whether this is one end of a route to a standby, which is whole but for the other end's link."""
+        match self.entry.action:
+            case Export(relays=relays) if self.break_after is not None:
+                return relays in (None, self.break_after)
+            case Import(relays=relays) if self.break_before is not None:
+                return relays in (None, self.break_before)
+        return False
+
+    @property
+    def is_witness(self) -> bool:
+        return isinstance(self.entry.action, Export) and bool(self.entry.action.witness_of)
 
     @property
     def is_deposed(self) -> bool:
@@ -218,6 +242,8 @@ class Generation:
     from an earlier holder did not arrive whole, and `broken_standby_streams` each one from its owner.
     `refused` has the hops that want no packets for now, with what they have said.
     `resumed` has the switches that are known to have sent their buffered packets on.
+    `ahead` has the stamps that owners have flooded, `announced` those that this node has flooded since its
+    routes last changed, and `behind` the registers of which it is the standby and lacks that stamp.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -249,6 +275,9 @@ class Generation:
         self.broken_hand_overs: list[Vertex] = []
         self.broken_standby_streams: list[Vertex] = []
         self.confirmed: set[str] = set()
+        self.ahead: dict[str, Stamp] = {}
+        self.announced: dict[str, tuple[Stamp, ...]] = {}
+        self.behind: frozenset[str] = frozenset()
         self.buffered: set[tuple[int, int]] = set()
 
     @property
@@ -273,6 +302,8 @@ class Generation:
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
             confirmed=frozenset(self.confirmed),
+            ahead=dict(self.ahead),
+            behind=self.behind,
         )
 
     def hand_overs_to_repeat(self) -> list[Vertex]:
@@ -374,7 +405,8 @@ class Generation:
             yield from (hop.node for hop in self.refused if hop.node not in self.dead)
             if self.is_doubted:
                 yield from +self.outbound
+        if self.awake and not self.superseded:
             for vertex in self.vertices:
-                if vertex.entry.watched and not vertex.closed:
-                    yield from vertex.sources
-                    yield from (hop.node for hop in vertex.live_hops())
+                if vertex.entry.watched and not vertex.whole:
+                    yield from (source for source in vertex.entry.sources if source not in self.dead)
+                    yield from (hop.node for hop in vertex.hops() if hop.node not in self.dead)

@@ -21,18 +21,25 @@ from tasuki.forwarding.entries import Export, Forward, Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers
+from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Commit, Repeat, Repeated, Writes
 
 
 class HandOvers:
     def __init__(
-        self, traffic: Traffic, closing: Closing, registers: Registers, commits: Mapping[str, Commit]
+        self,
+        traffic: Traffic,
+        closing: Closing,
+        registers: Registers,
+        standbys: Standbys,
+        commits: Mapping[str, Commit],
     ) -> None:
         """`commits` has the newest that the node knows, by deployment."""
         self._traffic = traffic
         self._closing = closing
         self._registers = registers
+        self._standbys = standbys
         self._commits = commits
 
     def ask_again(self, generation: Generation) -> None:
@@ -47,6 +54,8 @@ class HandOvers:
         for vertex in generation.vertices:
             if not (generation.awake and vertex.entry.watched and vertex.entry.groups.get(0) == asker):
                 continue
+            if neighbour not in generation.dead:
+                self._standbys.note_break_after(vertex, None)
             match vertex.entry.action:
                 case Forward():
                     self._ask(vertex, repeat.attempt)
@@ -71,6 +80,8 @@ class HandOvers:
 
     def receive_repeated(self, vertex: Vertex, repeated: Repeated) -> None:
         generation = vertex.generation
+        if generation.dead.isdisjoint(vertex.entry.sources):
+            self._standbys.note_break_before(vertex, None)
         if isinstance(vertex.entry.action, Forward):
             self._send_stamps(vertex, repeated)
         elif vertex in generation.streams_to_repeat():
@@ -79,6 +90,9 @@ class HandOvers:
                 vertex.attempt = max(vertex.attempt, repeated.attempt)
             elif vertex in generation.broken_hand_overs:
                 generation.broken_hand_overs.remove(vertex)
+                self._closing.examine(generation.vertices)
+            elif repeated.is_final and not vertex.whole:
+                vertex.whole = True
                 self._closing.examine(generation.vertices)
 
     def _ask(self, vertex: Vertex, attempt: int) -> None:
@@ -92,13 +106,14 @@ class HandOvers:
     def _answer(self, export: Vertex, attempt: int) -> None:
         self._closing.account()
         number, is_new = export.generation.number, attempt > export.attempt
+        is_hand_over = isinstance(export.entry.action, Export) and export.entry.action.hand_over
         if is_new:
             export.attempt = attempt
             for _, register, stamp, cells, _ in self._registers.snapshots(export):
                 self._send_cells(export, Writes(0, number, register, stamp, cells, replace=True))
-        if is_new or export.is_open:
+        if is_new or not is_hand_over:
             export.sent_stamps = tuple(self._registers.stamp(register.id) for register in export.registers)
-        self._send_stamps(export, Repeated(number, 0, attempt, export.sent_stamps))
+        self._send_stamps(export, Repeated(number, 0, attempt, export.sent_stamps, is_final=export.closed))
 
     def _send_cells(self, vertex: Vertex, writes: Writes) -> None:
         hop = vertex.entry.groups[0][0]

@@ -28,8 +28,10 @@ from collections.abc import Mapping
 from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
+from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import (
+    Ahead,
     Claim,
     Close,
     Commit,
@@ -44,10 +46,13 @@ from tasuki.forwarding.messages import (
 
 
 class Rebinding:
-    def __init__(self, traffic: Traffic, closing: Closing, commits: Mapping[str, Commit]) -> None:
+    def __init__(
+        self, traffic: Traffic, closing: Closing, standbys: Standbys, commits: Mapping[str, Commit]
+    ) -> None:
         """`commits` has the newest that the node knows, by deployment."""
         self._traffic = traffic
         self._closing = closing
+        self._standbys = standbys
         self._commits = commits
 
     def lose(self, generation: Generation, neighbour: str) -> None:
@@ -141,6 +146,8 @@ class Rebinding:
         self._closing.stragglers.repeat(generation.routes.deployment, neighbour)
         for segment in sorted(generation.claimed):
             self._traffic.send(neighbour, Claim(generation.number, segment))
+        for register, stamp in sorted(generation.ahead.items()):
+            self._traffic.send(neighbour, Ahead(generation.number, register, stamp))
         for switch in sorted(generation.resumed):
             self._traffic.send(neighbour, Resumed(generation.number, switch))
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
@@ -154,6 +161,7 @@ class Rebinding:
         self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, lost_packets):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
+        self._standbys.greet(generation, neighbour)
         self._refresh(generation)
 
     def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:

@@ -72,14 +72,33 @@ class _Array:
             user.generation.number <= newest and isinstance(user.entry.action, kinds) for user in users
         )
 
-    def exports_to_standby(self, generation: Generation) -> Iterator[Vertex]:
+    def exports_to_standby(self, generation: Generation) -> list[Vertex]:
+        """Lists the starts of the routes to the standby: that of the writes, and then the witness's."""
+        exports = []
         for user in self.users:
             action = user.entry.action
-            is_export = (
-                isinstance(action, Export) and not action.hand_over and self.register in action.registers
-            )
-            if is_export and user.generation is generation:
-                yield user
+            if isinstance(action, Export) and not action.hand_over and user.generation is generation:
+                exports.append(user)
+        return sorted(exports, key=lambda export: export.is_witness)
+
+    def imports_from_owner(self, generation: Generation) -> list[Vertex]:
+        imports = []
+        for user in self.users:
+            action = user.entry.action
+            if isinstance(action, Import) and not action.hand_over and user.generation is generation:
+                imports.append(user)
+        return imports
+
+    def carrying_exports(self, generation: Generation) -> list[Vertex]:
+        """Lists those that are to carry the cells. The witness is, while only its route works."""
+        exports = self.exports_to_standby(generation)
+        needs_witness = bool(exports) and exports[0].is_broken and not exports[-1].is_broken
+        return exports if needs_witness else exports[:1]
+
+    def begin_following(self, export: Vertex) -> Iterator[Update]:
+        if export not in self.followers:
+            self.followers.append(export)
+            yield Update(export, self.register.id, self.stamp, self.cells.snapshot(), replace=True)
 
     def updates(self, cells: bytes, *, replace: bool) -> Iterator[Update]:
         for export in self.followers:
@@ -176,7 +195,38 @@ class Registers:
             is_short = array.register.id in broken or (standby and array.stamp <= RESTORED)
             if is_short and array.register.id not in generation.confirmed:
                 return True
+        return any(register.id in generation.behind for register in run.registers)
+
+    def may_have_a_rival(self, run: Vertex) -> bool:
+        """Whether a `Run` must not go on, since the other holder may be running. See `standbys.py`.
+
+        A standby is judged only once it has claimed the segment, which tells an owner in reach to stop.
+        """
+        generation = run.generation
+        if run.is_deposed or run.segment_to_claim is not None:
+            return False
+        for array in self._arrays_of(run):
+            if is_added(array.register.name) or array.register.id in generation.took_over:
+                continue
+            if run.is_owner:
+                ends = array.exports_to_standby(generation)
+                is_in_touch = not all(end.is_broken for end in ends)
+            else:
+                ends = array.imports_from_owner(generation)
+                is_in_touch = any(end.is_open or end.whole for end in ends)
+            if not (is_in_touch or all(end.finds_far_end_gone for end in ends)):
+                return True
         return False
+
+    def behind(self, generation: Generation) -> frozenset[str]:
+        """Returns the registers of which this node is the standby, and lacks writes that it has heard of."""
+        lacking = set()
+        for vertex in generation.vertices:
+            if isinstance(action := vertex.entry.action, Run) and action.standby:
+                for register in vertex.registers:
+                    if self.stamp(register.id) < generation.ahead.get(register.id, UNUSED):
+                        lacking.add(register.id)
+        return frozenset(lacking)
 
     def begin_owning(self, run: Vertex) -> list[Update]:
         """Makes an owner's cells *the* register, once it has them and need wait for nothing.
@@ -193,7 +243,7 @@ class Registers:
             array.stamp = max(array.stamp, (2 * generation.number, _next_step(array.stamp)))
             array.cells.take_changes()
             later = [export for export in array.followers if export.generation.number > generation.number]
-            array.followers = [*array.exports_to_standby(generation), *later]
+            array.followers = [*array.carrying_exports(generation), *later]
             if array.followers:
                 updates += array.updates(array.cells.snapshot(), replace=True)
         return updates
@@ -216,10 +266,35 @@ class Registers:
             for export in array.followers:
                 generation, action = export.generation, export.entry.action
                 is_owner = array.stamp[0] == 2 * generation.number and not is_added(array.register.name)
-                is_to_standby = isinstance(action, Export) and not action.hand_over
+                is_to_standby = isinstance(action, Export) and not action.hand_over and not export.is_broken
                 if is_owner and is_to_standby and export.is_open and (hop := export.hop_for_writes):
                     tag, name = generation.routes.first_tags[hop.node] + hop.entry, array.register.id
                     yield StandbyRoute(hop.node, tag, generation.number, name, array.stamp, array.cells)
+                    break
+
+    def choose_routes(self, export: Vertex) -> Iterator[Update]:
+        """Has the witness carry an owner's cells if it alone can. It goes on with that until it closes."""
+        for array in self._arrays_of(export):
+            for carrying in array.carrying_exports(export.generation):
+                if carrying.is_open and array.register.id in export.generation.confirmed:
+                    yield from array.begin_following(carrying)
+
+    def last_cells(self, witness: Vertex) -> Iterator[Update]:
+        """Sends a deposed owner's cells by the witness. Their own route may have broken unnoticed."""
+        generation = witness.generation
+        for array in self._arrays_of(witness):
+            is_deposed = any(user.is_deposed and user.generation is generation for user in array.users)
+            if is_deposed and array.register.id in generation.confirmed:
+                yield from array.begin_following(witness)
+
+    def cut_off_from_standby(self, generation: Generation) -> Iterator[str]:
+        """Yields the tenants' registers that this node owns, and can send to their standby by no route."""
+        for register_id in sorted(generation.confirmed):
+            array = self._arrays[register_id]
+            exports = array.exports_to_standby(generation)
+            is_owner = array.stamp[0] == 2 * generation.number and not is_added(array.register.name)
+            if is_owner and exports and all(export.is_broken for export in exports):
+                yield register_id
 
     def begin_hand_over(self, export: Vertex) -> Iterator[Update]:
         for array in self._arrays_of(export):
@@ -232,9 +307,9 @@ class Registers:
                 yield Update(export, array.register.id, array.stamp, array.cells.snapshot(), replace=True)
 
     def is_exporting(self, export: Vertex) -> bool:
-        """Whether an `Export` is open, and has begun."""
+        """Whether an `Export` has begun."""
         arrays = self._arrays_of(export)
-        return export.is_open and bool(arrays) and all(export in array.followers for array in arrays)
+        return bool(arrays) and all(export in array.followers for array in arrays)
 
     def has_all_before(self, register_id: str, stamp: Stamp) -> bool:
         """Whether this node has the cells to which an owner's changes with this stamp were made."""

@@ -42,7 +42,9 @@ class Stream:
     registers: tuple[Register, ...]
 
     def add_to(self, graph: Graph) -> None:
-        graph.stream(self.path, self.export, Import(self.registers, self.export.hand_over))
+        graph.stream(
+            self.path, self.export, Import(self.registers, self.export.hand_over, self.export.relays)
+        )
 
 
 def assign_hosts(
@@ -117,11 +119,13 @@ def replicate(
     if writes is None:
         return [], load
     add_load(load, writes, mbps)
-    streams = [Stream(writes, Export(segment.registers), segment.registers)]
-    for obstacles in (Obstacles.of_links(writes, writes[1:-1]), Obstacles.of_links(writes)):
-        if witness := finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS):
-            streams.append(Stream(witness, Export((), witness_of=segment.registers), segment.registers))
-            break
+    apart = finder.find(*ends, Obstacles.of_links(writes, writes[1:-1]), slack_hops=_SLACK_HOPS)
+    witness = apart or finder.find(*ends, Obstacles.of_links(writes), slack_hops=_SLACK_HOPS)
+    registers = segment.registers
+    streams = [Stream(writes, Export(registers, relays=len(writes) - 2 if apart else None), registers)]
+    if witness:
+        export = Export((), witness_of=registers, relays=len(witness) - 2 if apart else None)
+        streams.append(Stream(witness, export, registers))
     return streams, load
 
 

@@ -1,0 +1,160 @@
+"""A standby gets its owner's writes by whichever route works, and does not stand in if it has missed some."""
+
+from itertools import product
+
+import pytest
+
+from tasuki.forwarding.messages import Claim
+from tests.forwarding.test_machine import Scene
+from tests.forwarding.test_rebinding import fence, retry, send, wake
+from tests.support.graphs import COUNT, stateful
+
+SEEDS = range(8)
+
+
+def standby_has_all(scene):
+    owners, standbys = (scene.nodes[name].cells(COUNT.id).values for name in "bd")
+    return owners == standbys and sum(owners.values()) == scene.sent
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("link", ["ba", "ad"])
+def test_the_witness_carries_the_writes_while_their_own_route_is_broken(link, seed):
+    scene = Scene(stateful(1, "b", between="a"), seed)
+    for _ in range(2):
+        send(scene, 10)
+        scene.cut(*link)
+    send(scene, 10)
+    scene.tick_all()
+    assert [route.neighbour for route in scene.nodes["b"].standby_routes()] == ["c"]
+    assert standby_has_all(scene)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_witness_that_returns_carries_the_writes_if_their_own_route_does_not(seed):
+    scene = Scene(stateful(1, "b", between="a"), seed)
+    scene.kill("a")
+    fence(scene, "d")
+    send(scene, 10)
+    wake(scene, "d")
+    retry(scene)
+    send(scene, 10)
+    scene.tick_all()
+    assert standby_has_all(scene)
+
+
+def test_an_owner_that_is_deposed_before_it_notices_a_break_sends_its_cells_by_the_witness():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.tick("b")
+    scene.queues.pop(("b", "d"))
+    scene.nodes["d"].end_session("b")
+    scene.nodes["d"].receive("c", Claim(1, 0))
+    scene.pump("d")
+    scene.run()
+    assert standby_has_all(scene)
+
+
+def with_a_standby_that_has_missed_writes(seed):
+    """The standby is back, and its owner is silent."""
+    scene = Scene(stateful(1, "b"), seed)
+    send(scene, 10)
+    scene.tick_all()
+    fence(scene, "d")
+    send(scene, 10)
+    scene.tick_all()
+    fence(scene, "b")
+    wake(scene, "d")
+    return scene
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_that_has_missed_writes_waits_for_its_owner(seed):
+    scene = with_a_standby_that_has_missed_writes(seed)
+    send(scene, 10)
+    assert (len(scene.delivered), scene.progress(1)["d"].behind) == (20, {COUNT.id})
+    wake(scene, "b")
+    retry(scene)
+    send(scene, 10)
+    assert (len(scene.delivered), scene.progress(1)["d"].behind) == (40, set())
+    assert scene.counts_are_exact()
+
+
+def test_a_standby_that_was_away_stands_in_if_its_owner_wrote_nothing_meanwhile():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.tick_all()
+    fence(scene, "d")
+    scene.tick_all()
+    fence(scene, "b")
+    wake(scene, "d")
+    send(scene, 10)
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+
+
+def divide(scene, side):
+    """Ends every session between these switches and the others."""
+    for here, there in product(side, set("abcd") - set(side)):
+        scene.cut(here, there)
+    scene.run(scene.rng)
+
+
+def send_to(scene, switch, packets):
+    """Has the ingress use only one of its two switches."""
+    scene.cut("west", "c" if switch == "a" else "a")
+    send(scene, packets)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("owners_side", ["ba", "bc"])
+def test_no_write_is_lost_where_a_partition_leaves_each_holder_one_relay(owners_side, seed):
+    scene = Scene(stateful(1, "b", between="a"), seed)
+    send(scene, 10)
+    scene.tick_all()
+    divide(scene, owners_side)
+    send_to(scene, owners_side[1], 10)
+    assert len(scene.delivered) == 10
+    for _ in range(3):
+        retry(scene)
+    send(scene, 10)
+    assert len(scene.delivered) == 30
+    assert scene.counts_are_exact()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_that_is_cut_off_runs_nothing_until_it_has_its_owners_last_cells(seed):
+    scene = Scene(stateful(1, "b"), seed)
+    send(scene, 10)
+    scene.tick("b")
+    scene.queues.pop(("b", "d"))
+    for link in ("bd", "cd", "ab", "ac"):
+        scene.cut(*link)
+    scene.traffic(10)
+    scene.run(scene.rng)
+    assert len(scene.delivered) == 10
+    for _ in range(3):
+        retry(scene)
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+
+
+def test_an_owner_that_is_cut_off_with_a_sender_runs_no_more_packets():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.tick_all()
+    divide(scene, "ab")
+    send_to(scene, "a", 10)
+    assert len(scene.delivered) == 10
+    assert scene.progress(1)["b"].lacking == {COUNT.id}
+
+
+@pytest.mark.xfail(reason="An owner runs packets until it notices that it has been cut off.", strict=True)
+def test_no_write_is_lost_before_an_owner_notices_a_cut():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.tick("b")
+    scene.queues.pop(("b", "d"))
+    fence(scene, "b")
+    send(scene, 10)
+    assert scene.counts_are_exact()
