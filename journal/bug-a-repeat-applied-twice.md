@@ -11,9 +11,7 @@ stores it once more when it is done. A repeat waits while the call that it repea
 A leader may die after a cell is set and before that is stored. So counters are set in one commit with the request's
 name, and a register's owner remembers the orders of the last 50 s by name (`tests/control/domain/test_reads.py`).
 
-**Still open.** If the register also changes its owner before the repeat, it is written again, before the call is
-answered. The names would have to be replicated and handed over with the cells, which was not tried. The test is
-`test_a_repeated_register_write_is_passed_over_by_a_new_owner_too`, and is expected to fail.
+Those names [now move with the cells](bug-a-moved-register-was-written-twice.md).
 
 **Test.** `tests/p4runtime/test_truthfulness.py`, the three tests named `test_a_repeated_…`.
 

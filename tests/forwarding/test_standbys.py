@@ -158,3 +158,12 @@ def test_no_write_is_lost_before_an_owner_notices_a_cut():
     fence(scene, "b")
     send(scene, 10)
     assert scene.counts_are_exact()
+
+
+def test_a_whole_copy_brings_the_names_of_the_orders_that_are_in_it():
+    scene, order = Scene(stateful(1, "b")), ("the request", 0.0)
+    fence(scene, "d")
+    scene.nodes["b"].note_order(COUNT.id, 1, order)
+    wake(scene, "d")
+    retry(scene)
+    assert scene.nodes["d"].has_carried_out(COUNT.id, order)

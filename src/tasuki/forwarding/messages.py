@@ -8,6 +8,9 @@ Stamp = tuple[int, int]
 STAMP_STEP = 1 << 16
 """What a node adds to a stamp's second part. The numbers in between are for its datapath's early writes."""
 
+Order = tuple[str, float]
+"""A controller's write of a register: its name, and the time of day at the leader that ordered it."""
+
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
@@ -121,7 +124,8 @@ class Confirm(_Message, frozen=True):
 class Writes(_Message, frozen=True):
     """Absolute values of some cells. With `replace`, all the others are zero.
 
-    Like a packet, it names its entry by tag, so that a node on the way need only swap that.
+    Like a packet, it names its entry by tag, so that a node on the way need only swap that. `orders` are
+    the recent ones that are in these cells.
     """
 
     tag: int
@@ -130,6 +134,7 @@ class Writes(_Message, frozen=True):
     stamp: Stamp
     cells: bytes
     replace: bool
+    orders: tuple[Order, ...] = ()
 
 
 class Ping(_Message, frozen=True):

@@ -66,18 +66,3 @@ async def test_a_register_write_that_a_new_leader_repeats_undoes_no_packets_writ
     await hosts.pass_through(1)
     await leader.fleet.fill_cells("s0", order)
     assert (await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))).page.nonzero() == {3: 11 << 72}
-
-
-@pytest.mark.xfail(reason="Only the owner that wrote it remembers a register write's name.", strict=True)
-async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(rig, leader, hosts):
-    await leader.deploy(1, bank(11), hosts.address)
-    await leader.fleet.fill_cells("s0", FillOrder(SEEN.id, 1, (Fill(3, 4, "5"),), "the request"))
-    boot = leader["s0"].boot
-    rig.kill("s0")
-    rig.start("s0")
-    await until(lambda: leader["s0"] and leader["s0"].boot != boot)
-    del leader.configs["s0"]
-    await leader.deploy(2, bank(11), hosts.address)
-    await hosts.pass_through(1)
-    await leader.fleet.fill_cells("s0", FillOrder(SEEN.id, 2, (Fill(3, 4, "5"),), "the request"))
-    assert (await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))).page.nonzero() == {3: 11 << 72}

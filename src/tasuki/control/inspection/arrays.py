@@ -404,7 +404,7 @@ async def write_register(
     Raises ConflictError if it begins afresh with a version that a pause holds back.
 
     Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
-    the owner passes over the pieces that it has just written for an earlier leader.
+    the owner passes over the pieces that were just written for an earlier leader, by whichever owner.
     """
     register = _registers_of(leader.state, deployment).get(name)
     if register is None:
@@ -417,8 +417,8 @@ async def write_register(
 
     async def order(owner: str, generation: int) -> None:
         commit_guard()(leader.state)
-        once = f"{request} {pieces_done}"
-        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once))
+        once, now_s = f"{request[-24:]} {pieces_done}", time.time()
+        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once, now_s))
 
     filled = 0
     for fill in _fills(register, writes):

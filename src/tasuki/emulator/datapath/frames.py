@@ -8,7 +8,7 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Goodbye, Stamp, Writes
+from tasuki.forwarding.messages import Goodbye, Order, Stamp, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
 PACKETS, MESSAGE, PROBE, ALIVE, WRITES, EARLY_WRITES = range(6)
@@ -26,7 +26,7 @@ _LARGEST_FRAME_BYTES = 1 << 28
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
-_writes_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp, bytes, bool])
+_writes_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp, bytes, bool, tuple[Order, ...]])
 _subject_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp])
 
 

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -12,6 +13,7 @@ from finsy.proto import p4r
 from tasuki import p4
 from tasuki.emulator.device.state import Device
 from tasuki.emulator.device.tables import Tables
+from tasuki.emulator.engine import Cells
 from tasuki.errors import InputError, NotFoundError
 from tasuki.forwarding import Page
 from tasuki.wire.p4runtime import externs
@@ -64,8 +66,8 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.RestoreOrder(register, generation, page):
             device.node.restore_cells(register, generation, page)
             return b""
-        case externs.FillOrder():
-            _fill(device, query)
+        case externs.FillOrder(register_id, generation, fills, name, at_s):
+            device.node.write_once(register_id, generation, (name, at_s), partial(_fill, fills))
             return b""
         case externs.PacketOutOrder(deployment, frames, vni, sender, numbers, made_for):
             if sender:
@@ -122,20 +124,13 @@ def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery
     return externs.NextPage(page, device.node.stamp(query.register_id), time.monotonic_ns() // 1000)
 
 
-def _fill(device: Device, order: externs.FillOrder) -> None:
+def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
     """To clear cells touches only those that hold something."""
-    if (order.register_id, order.name) in device.recent_fills:
-        return
-    with device.node.owned_cells(order.register_id, order.generation) as cells:
-        if order.name:
-            device.recent_fills[order.register_id, order.name] = None
-        for start, stop, written in order.fills:
-            value = int(written, 16)
-            is_clearing = not value and stop - start > 1
-            records = cells.records_for(
-                cells.nonzero(start, stop) if is_clearing else range(start, stop), value
-            )
-            device.node.write_cells(order.register_id, order.generation, records)
+    for start, stop, written in fills:
+        value = int(written, 16)
+        is_clearing = not value and stop - start > 1
+        indexes = cells.nonzero(start, stop) if is_clearing else range(start, stop)
+        cells.apply(cells.records_for(indexes, value))
 
 
 async def _digests(device: Device, query: externs.DigestQuery) -> externs.Digests:

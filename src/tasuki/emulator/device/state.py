@@ -14,7 +14,6 @@ from dataclasses import replace
 from pathlib import Path
 
 import structlog
-from cachetools import TTLCache
 
 from tasuki.emulator import engine
 from tasuki.emulator.device.compiling import BackgroundCompiler
@@ -32,7 +31,6 @@ from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
 # How long after an outage the loader waits for the banks. In a drain they come seconds later.
-_MOST_RECENT_FILLS, _RECENT_FILL_S = 1 << 14, 50.0
 _LINGER_S = 6.0
 _LOOK_FOR_CODE_EVERY_S = 0.05
 
@@ -59,8 +57,6 @@ class Device:
         self.name = name
         self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
         self.readers = OneAtATime()
-        self.recent_fills: TTLCache[tuple[str, str], None] = TTLCache(_MOST_RECENT_FILLS, _RECENT_FILL_S)
-        """By register and name. They are forgotten sooner than a leader forgets an idempotency key."""
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
         self.node = Node(

@@ -45,6 +45,7 @@ from tasuki.forwarding import (
 )
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.machine import Notice
+from tasuki.forwarding.messages import Order
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.wire.directory import Directory, NodeAddresses
@@ -288,9 +289,14 @@ class Node:
                 raise ConflictError(f"{self.name} does not own {register_id} at present.")
             yield cells
 
-    def write_cells(self, register_id: str, generation: int, records: bytes) -> None:
-        with self.owned_cells(register_id, generation):
-            self._machine.write_cells(register_id, generation, records)
+    def write_once(
+        self, register_id: str, generation: int, order: Order, write: Callable[[Cells], None]
+    ) -> None:
+        """Writes to `owned_cells`, unless this or an earlier owner has just had the same order."""
+        with self.owned_cells(register_id, generation) as cells:
+            if not self._machine.has_carried_out(register_id, order):
+                write(cells)
+                self._machine.note_order(register_id, generation, order)
 
     def _count_unfetched(self, deployment: str, reason: str, packets: int) -> None:
         self._machine.count_outside(deployment, reason, packets)

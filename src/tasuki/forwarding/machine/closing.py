@@ -8,7 +8,7 @@ from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.stragglers import Stragglers
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Close, Confirm, Resumed, Writes
+from tasuki.forwarding.messages import Close, Confirm, Order, Resumed, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
 # A stall on the old routes ends, or is fenced as a failure, within half of that. A repair then gets as long.
@@ -139,12 +139,12 @@ class Closing:
         self.to_examine[vertex] = None
 
     def receive_writes(self, vertex: Vertex, writes: Writes) -> None:
-        register, stamp, cells = writes.register, writes.stamp, writes.cells
+        register = writes.register
         if isinstance(vertex.entry.action, Forward):
-            self.export([Update(vertex, register, stamp, cells, writes.replace)])
+            self.export([Update(vertex, register, writes.stamp, writes.cells, writes.replace, writes.orders)])
         elif isinstance(vertex.entry.action, Import) and any(r.id == register for r in vertex.registers):
             self.account()
-            self.export(self._registers.apply(register, stamp, cells, replace=writes.replace))
+            self.export(self._registers.apply(writes))
             if writes.replace and not vertex.entry.action.hand_over:
                 vertex.generation.confirmed.add(register)
                 self.changed = True
@@ -163,13 +163,13 @@ class Closing:
         """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
         self._traffic.sort_output()
         for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
-            self.note_use(vertex)
+            self.note_use(vertex, {})
 
-    def note_use(self, run: Vertex) -> None:
-        """Stamps and exports what has been written to a `Run`'s registers."""
+    def note_use(self, run: Vertex, orders: Mapping[str, Order]) -> None:
+        """Stamps and exports what has been written to a `Run`'s registers, by packets and by `orders`."""
         generation, action = run.generation, run.entry.action
         reported = len(generation.took_over)
-        self.export(self._registers.note_use(run, standby=isinstance(action, Run) and action.standby))
+        self.export(self._registers.note_use(run, orders, standby=isinstance(action, Run) and action.standby))
         self.changed |= len(generation.took_over) > reported
 
     def retire(self, vertex: Vertex) -> None:
@@ -416,10 +416,10 @@ class Closing:
         self.changed |= not generation.open_vertices
 
     def export(self, updates: Iterable[Update]) -> None:
-        for vertex, register, stamp, cells, replace in updates:
+        for vertex, register, stamp, cells, replace, orders in updates:
             if hop := vertex.hop_for_writes:
                 tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
-                writes = Writes(tag, vertex.generation.number, register, stamp, cells, replace)
+                writes = Writes(tag, vertex.generation.number, register, stamp, cells, replace, orders)
                 self._traffic.send(hop.node, writes)
 
 

@@ -38,6 +38,7 @@ from tasuki.forwarding.messages import (
     GenerationMessage,
     Invite,
     Message,
+    Order,
     Ping,
     Pong,
     Rebind,
@@ -574,12 +575,14 @@ class NodeMachine:
         """Says whether a packet of this generation would use these cells here, now."""
         return self._registers.user_of(register_id, generation) is not None
 
-    def write_cells(self, register_id: str, generation: int, records: bytes) -> None:
-        """Writes as a packet would, if this node `owns` them. So the write is replicated and handed over."""
-        run, cells = self._registers.user_of(register_id, generation), self._registers.cells(register_id)
-        if run and cells:
-            cells.apply(records)
-            self._closing.note_use(run)
+    def has_carried_out(self, register_id: str, order: Order) -> bool:
+        """Says whether a register that this node `owns` has had an order, here or at an earlier owner."""
+        return self._registers.has_carried_out(register_id, order)
+
+    def note_order(self, register_id: str, generation: int, order: Order) -> None:
+        """Passes on, as a packet's, what an order has just written to cells that this node `owns`."""
+        if run := self._registers.user_of(register_id, generation):
+            self._closing.note_use(run, {register_id: order})
             self._standbys.announce(run.generation)
 
     # Generations

@@ -10,17 +10,21 @@ the earlier holders keep their cells until the leader lets them go, and it is tr
 `hand_overs.py`, or in the next generation.
 """
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple, Protocol
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.messages import STAMP_STEP, Stamp
+from tasuki.forwarding.messages import STAMP_STEP, Order, Stamp, Writes
 from tasuki.forwarding.pages import Page
 from tasuki.p4 import is_added
 
 UNUSED: Stamp = (0, 0)
 RESTORED: Stamp = (0, 1)
+
+ORDERS_LAST_S = 50.0
+"""A holder forgets an order's name sooner than a leader forgets an idempotency key."""
+_MOST_ORDERS = 1 << 14
 
 
 class Cells(Protocol):
@@ -40,6 +44,7 @@ class Update(NamedTuple):
     stamp: Stamp
     cells: bytes
     replace: bool
+    orders: tuple[Order, ...] = ()
 
 
 class StandbyRoute(NamedTuple):
@@ -65,6 +70,18 @@ class _Array:
         self.users: list[Vertex] = []
         # The exports that have had all the cells, and now get the changes.
         self.followers: list[Vertex] = []
+        # The recent orders whose writes are in the cells, oldest first. They go wherever those go.
+        self.orders: dict[str, float] = {}
+
+    def remember(self, orders: Iterable[Order]) -> None:
+        for name, at_s in orders:
+            self.orders.pop(name, None)
+            self.orders[name] = at_s
+            while self.orders:
+                oldest = next(iter(self.orders))
+                if len(self.orders) <= _MOST_ORDERS and at_s - self.orders[oldest] < ORDERS_LAST_S:
+                    break
+                del self.orders[oldest]
 
     def open_users(self, kinds: type | tuple[type, ...], newest: int) -> bool:
         users = (user for user in self.users if user.is_open and not user.is_deposed)
@@ -98,12 +115,16 @@ class _Array:
     def begin_following(self, export: Vertex) -> Iterator[Update]:
         if export not in self.followers:
             self.followers.append(export)
-            yield Update(export, self.register.id, self.stamp, self.cells.snapshot(), replace=True)
+            yield self.whole_copy(export)
 
-    def updates(self, cells: bytes, *, replace: bool) -> Iterator[Update]:
+    def whole_copy(self, export: Vertex) -> Update:
+        cells, orders = self.cells.snapshot(), tuple(self.orders.items())
+        return Update(export, self.register.id, self.stamp, cells, replace=True, orders=orders)
+
+    def updates(self, cells: bytes, orders: tuple[Order, ...], *, replace: bool) -> Iterator[Update]:
         for export in self.followers:
             if export.is_open:
-                yield Update(export, self.register.id, self.stamp, cells, replace)
+                yield Update(export, self.register.id, self.stamp, cells, replace, orders)
 
 
 class Registers:
@@ -153,7 +174,7 @@ class Registers:
             if (array := self._arrays.get(register.id)) is None:
                 self._arrays[register.id] = self._new_array(register, saved)
             elif saved and register.id in vertex.generation.routes.obsolete_registers:
-                array.cells, array.stamp, array.followers = saved, RESTORED, []
+                array.cells, array.stamp, array.followers, array.orders = saved, RESTORED, [], {}
             self._arrays[register.id].users.append(vertex)
         return {array.register.name: array.cells for array in self._arrays_of(vertex)}
 
@@ -245,20 +266,28 @@ class Registers:
             later = [export for export in array.followers if export.generation.number > generation.number]
             array.followers = [*array.carrying_exports(generation), *later]
             if array.followers:
-                updates += array.updates(array.cells.snapshot(), replace=True)
+                updates += array.updates(array.cells.snapshot(), tuple(array.orders.items()), replace=True)
         return updates
 
-    def note_use(self, run: Vertex, *, standby: bool) -> Iterator[Update]:
-        """Stamps and exports what a `Run` has written."""
+    def has_carried_out(self, register_id: str, order: Order) -> bool:
+        """Whether the writes of a recent order of this name are in a register's cells."""
+        name, at_s = order
+        earlier_s = self._arrays[register_id].orders.get(name)
+        return earlier_s is not None and at_s - earlier_s < ORDERS_LAST_S
+
+    def note_use(self, run: Vertex, orders: Mapping[str, Order], *, standby: bool) -> Iterator[Update]:
+        """Stamps and exports what a `Run` has written, and what `orders` have, which are by register."""
         generation = run.generation
         epoch = 2 * generation.number + standby
         for array in self._arrays_of(run):
             if standby:
                 generation.took_over.add(array.register.id)
             changes = array.cells.take_changes()
-            if epoch > array.stamp[0] or (changes and epoch == array.stamp[0]):
+            new = (orders[array.register.id],) if array.register.id in orders else ()
+            array.remember(new)
+            if epoch > array.stamp[0] or ((changes or new) and epoch == array.stamp[0]):
                 array.stamp = (epoch, _next_step(array.stamp))
-                yield from array.updates(changes, replace=False)
+                yield from array.updates(changes, new, replace=False)
 
     def standby_routes(self) -> Iterator[StandbyRoute]:
         """Yields one for each of the tenants' registers that this node owns, and can still export."""
@@ -304,7 +333,7 @@ class Registers:
     def snapshots(self, export: Vertex) -> Iterator[Update]:
         for array in self._arrays_of(export):
             if array.stamp != UNUSED:
-                yield Update(export, array.register.id, array.stamp, array.cells.snapshot(), replace=True)
+                yield array.whole_copy(export)
 
     def is_exporting(self, export: Vertex) -> bool:
         """Whether an `Export` has begun."""
@@ -316,15 +345,18 @@ class Registers:
         epoch, writes = stamp
         return self.stamp(register_id) >= (epoch, (writes - 1) // STAMP_STEP * STAMP_STEP)
 
-    def apply(self, register_id: str, stamp: Stamp, cells: bytes, *, replace: bool) -> list[Update]:
+    def apply(self, writes: Writes) -> list[Update]:
         """Takes imported writes if they are newer, and passes them on."""
-        array = self._arrays[register_id]
-        if stamp <= array.stamp:
+        array = self._arrays[writes.register]
+        if writes.stamp <= array.stamp:
             return []
-        array.cells.apply(cells, replace=replace)
+        array.cells.apply(writes.cells, replace=writes.replace)
         array.cells.take_changes()
-        array.stamp = stamp
-        return list(array.updates(cells, replace=replace))
+        array.stamp = writes.stamp
+        if writes.replace:
+            array.orders.clear()
+        array.remember(writes.orders)
+        return list(array.updates(writes.cells, writes.orders, replace=writes.replace))
 
     def _new_array(self, register: Register, saved: Cells | None) -> _Array:
         """Owner and standby get the same saved cells, and any write, of any generation, is newer."""

@@ -197,12 +197,16 @@ class Fill(NamedTuple):
 
 
 class FillOrder(_Query, frozen=True):
-    """Has a generation's owner of a register write to it, unless it has just had an order of this `name`."""
+    """Has a generation's owner of a register write to it, unless an order of this `name` has just done so.
+
+    `at_s` is the leader's time of day.
+    """
 
     register_id: str
     generation: int
     fills: tuple[Fill, ...]
-    name: str = ""
+    name: str
+    at_s: float = 0.0
 
 
 class RestoreOrder(_Query, frozen=True):

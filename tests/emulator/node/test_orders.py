@@ -1,0 +1,43 @@
+"""A controller's write of a register is made once, whichever switch owns the register when it is repeated."""
+
+import pytest
+
+from tasuki.forwarding import Phase
+from tasuki.forwarding.machine.registers import ORDERS_LAST_S
+from tests.support.graphs import COUNT, stateful
+from tests.support.waiting import until
+
+
+def write(node, generation, value, *, at_s=0.0):
+    node.write_once(
+        COUNT.id, generation, ("the request", at_s), lambda cells: cells.apply(cells.records_for([0], value))
+    )
+
+
+async def written_and_counted(start_rig, value):
+    """Cell 0 is set at the owner, b, and then counts one packet."""
+    rig = await start_rig()
+    await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
+    await until(lambda: COUNT.id in rig.progress(1)["d"].confirmed)
+    write(rig.nodes["b"], 1, value)
+    await rig.traffic(1)
+    await rig.all_delivered()
+    await until(lambda: rig.nodes["d"].cells(COUNT.id)[0] == value + 1)
+    return rig
+
+
+@pytest.mark.parametrize("value", [0, 5])
+@pytest.mark.parametrize("earlier", ["b", ""], ids=["handed over", "replicated"])
+async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(start_rig, earlier, value):
+    rig = await written_and_counted(start_rig, value)
+    await rig.flip(stateful(2, "d", earlier=earlier, deliver_to=rig.deliver_to))
+    await rig.reach(1, Phase.CLOSED)
+    await until(lambda: COUNT.id in rig.progress(2)["d"].confirmed)
+    write(rig.nodes["d"], 2, value, at_s=1)
+    assert rig.nodes["d"].cells(COUNT.id)[0] == value + 1
+
+
+async def test_a_name_may_be_used_again_once_the_leader_has_forgotten_it(start_rig):
+    rig = await written_and_counted(start_rig, 5)
+    write(rig.nodes["b"], 1, 5, at_s=ORDERS_LAST_S)
+    assert rig.nodes["b"].cells(COUNT.id)[0] == 5
