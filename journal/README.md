@@ -227,6 +227,7 @@ Some of these name a part that is still open.
 - [A repeated deletion removed the next deployment of that name](bug-repeated-delete.md)
 - [A repeated edit said that it had discarded nothing](bug-a-repeat-forgot-its-discarded-writes.md)
 - [A repeated edit waited in line behind itself](bug-a-repeat-queued-behind-itself.md)
+- [A repeated register write was made twice if the register had moved](bug-a-moved-register-was-written-twice.md)
 - [A repeated write of a value set undid a later one](bug-a-repeat-reverted-a-value-set.md)
 - [A repeated write went into a later deployment of the same name](bug-a-repeated-write-went-into-the-successor.md)
 - [A replaced, removed or rotated token kept its access](bug-an-ended-token-kept-its-access.md)
@@ -292,7 +293,6 @@ Some of these name a part that is still open.
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
 - [After an undo, `apply` sent nothing though the entries were not the file's](bug-apply-sent-nothing-after-an-undo.md)
 - [After an upgrade, a sweep wiped the direct counts of live rows](bug-a-sweep-wiped-an-old-builds-counts.md)
-- [An abandoned `VERIFY_AND_COMMIT` cleared counters up to 2 s late](bug-an-abandoned-commit-cleared-late.md)
 - [An answered write was not live in a partition](bug-an-answered-write-was-not-live-in-a-partition.md)
 - [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
 - [An edit and a quick undo sent acknowledged digests again](bug-an-undo-sent-old-digests-again.md)
@@ -323,6 +323,7 @@ Some of these name a part that is still open.
 - [An upgrade was checked in the operator's environment, and took the machine down](bug-an-upgrade-was-checked-in-the-wrong-environment.md)
 - [Answers that nobody read were held without bound](bug-unread-answers-were-held.md)
 - [Behind a held version, P4Runtime could not read a register](bug-a-register-was-unreadable-behind-a-held-version.md)
+- [Buffered packet-outs entered the next version with the old one's header](bug-buffered-packet-outs-entered-another-version.md)
 - [Buffered packets outlived their rows](bug-buffered-packets-outlived-their-rows.md)
 - [Buffered packets were overtaken](bug-buffered-packets-were-overtaken.md)
 - [Byte counters depended on the cut](bug-byte-counters-depended-on-the-cut.md)
@@ -422,6 +423,8 @@ Some of these name a part that is still open.
 - [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)
 - [With no token, pipelined requests filled an orchestrator](bug-pipelined-requests-filled-the-leader.md)
 - [Workers saw no switch as down](bug-workers-saw-no-switch-as-down.md)
+- [`VERIFY_AND_COMMIT` wiped what its own version had counted](bug-a-commit-wiped-its-own-counts.md)
+- [`VERIFY_AND_SAVE` and `COMMIT` kept registers and counters](bug-a-saved-config-kept-the-old-state.md)
 - [`apply --force` did not heal a damaged split or bank](bug-apply-does-not-heal.md)
 - [`plan` said "no change" of another `fan_out` or P4Info](bug-plan-hid-fan-out-and-p4info.md)
 - [`plan` said "no change" of edits that changed packets, or failed on a sound file](bug-plan-hides-changes.md)

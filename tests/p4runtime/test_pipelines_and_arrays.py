@@ -145,9 +145,6 @@ def test_an_atomic_batch_that_another_write_makes_fail_makes_no_version(new_swit
     assert batch.result() == ["OK"] * 2 or has_version(switch, 1)
 
 
-@pytest.mark.xfail(
-    reason="Counters are cleared once the version is live, and its first packets come earlier.", strict=False
-)
 def test_a_commit_does_not_clear_what_its_own_version_has_counted(switch):
     controller, _client = switch.primary(), switch.rig.client
     with ThreadPoolExecutor() as pool:
@@ -159,3 +156,33 @@ def test_a_commit_does_not_clear_what_its_own_version_has_counted(switch):
         commit.result()
     switch.delivered()
     assert hits(controller) == 1
+
+
+def test_counts_go_on_through_the_edits_after_a_commit_and_can_be_set(switch):
+    controller = switch.primary()
+    for _ in range(2):
+        controller.set_pipeline(Set.VERIFY_AND_COMMIT)
+        controller.write((INSERT, HOST))
+        switch.mark_of(frame(1))
+        controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
+        switch.mark_of(frame(1))
+        assert hits(controller) == 2
+    counters = switch.rig.client.counters(switch.name).arrays
+    assert {cell.packets for cells in counters.values() for cell in cells} == {2}
+    count = p4r.DirectCounterEntry(table_entry=exact("hosts", 1), data=p4r.CounterData(packet_count=7))
+    assert controller.write((MODIFY, count)) == ["OK"]
+    switch.mark_of(frame(1))
+    assert hits(controller) == 8
+
+
+def test_a_saved_config_starts_with_no_counts_and_new_registers_once_it_is_committed(switch):
+    client, controller = switch.rig.client, switch.primary()
+    controller.write((INSERT, HOST), (MODIFY, cell(9)))
+    switch.mark_of(frame(1))
+    controller.set_pipeline(Set.VERIFY_AND_SAVE)
+    assert client.counters(switch.name).arrays
+    assert any(register.cells for register in client.registers(switch.name))
+    controller.set_pipeline(Set.COMMIT)
+    assert not client.deployment(switch.name).register_losses
+    assert not client.counters(switch.name).arrays
+    assert not any(register.cells for register in client.registers(switch.name))

@@ -160,6 +160,7 @@ def compile_version(
         unused_registers=unused,
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_bits=packet_out_bits(program, request.p4info) if request.service.cpu_port else None,
+        counter_epoch=_counter_epoch(job),
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
@@ -282,13 +283,20 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
     beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
     new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
     began_with_this_version = any(each.id == new_id for build in job.earlier for each in build.registers)
-    sources = () if job.clears_registers or began_with_this_version else job.earlier
+    sources = () if job.clears_arrays or began_with_this_version else job.earlier
     for build in sources if job.is_paused else reversed(sources):
         for register in build.registers:
             has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
             if has_the_shape and register.id.endswith(beginning):
                 return replace(register, writes_per_packet=shape.writes_per_packet)
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
+
+
+def _counter_epoch(job: CompileJob) -> int:
+    """Return that of the build which traffic will come from, unless this version begins one."""
+    if job.clears_arrays or any(build.counter_epoch == job.version for build in job.earlier):
+        return job.version
+    return job.earlier[0 if job.is_paused else -1].counter_epoch if job.earlier else 0
 
 
 def _unused_registers(

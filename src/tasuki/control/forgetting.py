@@ -1,6 +1,6 @@
-"""Forgets counts: all that a version clears, and those of rows that no version has any more.
+"""Forgets the counts of rows that no version has any more.
 
-Without the latter, a table's counter would grow for ever.
+Without that, a table's counter would grow for ever.
 
 A cell is the sum of the totals, where a correction may be negative, and of what the copies hold. What is
 stored of a copy must never be more than it holds. So a sweep takes three steps, and may end after any:
@@ -21,11 +21,11 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 
 from tasuki import p4
-from tasuki.control.inspection.arrays import clear_counters_if_due
 from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, View, items
 from tasuki.errors import ConflictError, TasukiError
+from tasuki.forwarding.epochs import epoch_and_counter
 from tasuki.p4.limits import MAX_SIZE
 from tasuki.rollout import Deployment, State, Totals, owner_of
 from tasuki.rollout.counters import CopyId, Doomed, counting_copies, forget_cells
@@ -33,38 +33,18 @@ from tasuki.rollout.counters import CopyId, Doomed, counting_copies, forget_cell
 SPARE_CELLS = 4096
 """A sweep goes through all rows. So it waits until a counter has this many cells, and two for each row."""
 _LOOK_EVERY_S = 2.0
-_CLEAR_WITHIN_S = 0.02
 
 
 async def forget_counts(leader: Leader) -> None:
     """Run until cancelled. A sweep waits for its own deployment's writes, and no other waits with it."""
     sweeps: dict[str, asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(_clear_when_live(leader, tasks))
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             sweeps = {name: task for name, task in sweeps.items() if not task.done()}
             for name, cell_count in _largest_direct_counters(leader.state).items():
                 if name not in sweeps and (deployment := leader.state.deployments.get(name)):
                     sweeps[name] = tasks.create_task(_sweep_while_it_pays(leader, deployment, cell_count))
-
-
-async def _clear_when_live(leader: Leader, tasks: asyncio.TaskGroup) -> None:
-    """The controller that asked for it may have given up. All that is counted until then goes too."""
-    clears: dict[str, asyncio.Task[None]] = {}
-    while True:
-        await asyncio.sleep(_CLEAR_WITHIN_S)
-        clears = {name: task for name, task in clears.items() if not task.done()}
-        for name, each in leader.state.deployments.items():
-            if each.is_due_for_clearing and name not in clears:
-                clears[name] = tasks.create_task(_clear(leader, each))
-
-
-async def _clear(leader: Leader, deployment: Deployment) -> None:
-    try:
-        await clear_counters_if_due(leader, deployment)
-    except TasukiError:
-        await asyncio.sleep(_LOOK_EVERY_S)
 
 
 def _largest_direct_counters(state: State) -> dict[str, int]:
@@ -160,9 +140,10 @@ class _Rows:
 
     async def gone_among(self, arrays: Mapping[str, Iterable[int]]) -> Doomed:
         gone: dict[str, set[int]] = defaultdict(set)
-        for counter, cells in arrays.items():
+        for name, cells in arrays.items():
+            _, counter = epoch_and_counter(name)
             for cell in cells:
                 if _names_a_row(cell) and cell not in self._cells[counter]:
-                    gone[counter].add(cell)
+                    gone[name].add(cell)
                 await self._pace.step()
         return dict(gone)

@@ -43,13 +43,15 @@ class Pipeline:
 class Binding:
     """What a `Run` entry runs. `bank` is the digest of the segment's entries file.
 
-    The writes of `lineage` apply on top of the bank: see `feeds.py`.
+    The writes of `lineage` apply on top of the bank: see `feeds.py`. It counts in `counter_epoch`: see
+    `epochs.py`.
     """
 
     segment: str
     bank: str
     registers: tuple[Register, ...] = ()
     lineage: int = 0
+    counter_epoch: int = 0
 
 
 @dataclass(frozen=True, slots=True)

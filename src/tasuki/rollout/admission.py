@@ -105,7 +105,7 @@ class Subject:
     document: str
     service: Service
     tenant: str | None = None
-    clears_registers: bool = False
+    clears_arrays: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -369,9 +369,7 @@ class Admission:
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
-        return replace(
-            job, is_paused=known is not None and known.paused, clears_registers=subject.clears_registers
-        )
+        return replace(job, is_paused=known is not None and known.paused, clears_arrays=subject.clears_arrays)
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
         self.compiling += 1

@@ -174,7 +174,9 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             index = entry.action.segment
             segment = chain.segments[index]
             bank, lineage = release.build.banks[index], release.build.lineage
-            bindings[index] = Binding(segment.id, bank, segment.registers, lineage)
+            bindings[index] = Binding(
+                segment.id, bank, segment.registers, lineage, release.build.counter_epoch
+            )
     ports = {port.port: port for port in chain.service.ports if port.endpoint == node}
     neighbours = peers.union(*(entry.sources for entry in entries)) if generation.invited else set()
     waits = (*generation.waits, *generation.silent_waits)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Arrays, Cells, Checkpoint, Event, State, Tally, Totals
-from tasuki.rollout.totals import add_cells, add_to_totals, owner_of
+from tasuki.rollout.totals import add_cells, add_to_totals, owner_of, uncleared
 
 Doomed = Mapping[str, Set[int]]
 """Some cells that are to be forgotten, by their counter."""
@@ -96,6 +96,24 @@ def set_counters(
     return state
 
 
+def begin_epoch(situation: Situation, deployment: str, epoch: int) -> None:
+    """Drop what is stored of a deployment's earlier epochs, now that a version of this one serves."""
+    state = situation.state
+    if epoch <= state.deployments[deployment].counter_epoch:
+        return
+    situation.update_deployment(state.deployments[deployment], counter_epoch=epoch)
+    if totals := state.totals.get(deployment):
+        state.totals[deployment] = replace(totals, counters=uncleared(state, deployment, totals.counters))
+    for switch, checkpoint in list(state.checkpoints.items()):
+        own = {
+            segment: uncleared(state, deployment, arrays)
+            for segment, arrays in checkpoint.counters.items()
+            if owner_of(segment) == deployment
+        }
+        if own:
+            state.checkpoints[switch] = replace(checkpoint, counters={**checkpoint.counters, **own})
+
+
 def forget_cells(
     given: Situation, *, deployment: str, totals: Doomed, copies: Mapping[CopyId, Doomed]
 ) -> State:
@@ -167,7 +185,7 @@ def _stored(state: State, switch: str, segment: str) -> Arrays:
 def _raise_checkpoint(state: State, copy: CopyId, arrays: Arrays) -> None:
     checkpoint = state.checkpoints.get(copy.switch, Checkpoint())
     earlier = checkpoint.counters.get(copy.segment, {})
-    if (highest := _highest(earlier, arrays)) != earlier:
+    if (highest := _highest(earlier, uncleared(state, owner_of(copy.segment), arrays))) != earlier:
         state.checkpoints[copy.switch] = replace(
             checkpoint, counters={**checkpoint.counters, copy.segment: highest}
         )

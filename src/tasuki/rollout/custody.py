@@ -322,8 +322,8 @@ def _replaced(situation: Situation, current: Generation, release: Release | None
     That version was built to follow another than the one that serves, which a flip or a resume can cause.
     """
     serving = situation.state.release(current.release)
-    if serving is None or release is None:
-        return set()
+    if serving is None or release is None or release.build.counter_epoch > serving.build.counter_epoch:
+        return set()  # A version that clears its counters was asked to clear its registers too.
     before = {}
     for segment in serving.chain.segments:
         before.update({(each.name, each.width_bits, each.size): each.id for each in segment.registers})

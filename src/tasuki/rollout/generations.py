@@ -9,7 +9,7 @@ from collections.abc import Collection
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
-from tasuki.rollout import accounts, custody, losses
+from tasuki.rollout import accounts, counters, custody, losses
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.routes import is_a_repair, would_abandon_packets
 from tasuki.rollout.situation import Situation
@@ -34,6 +34,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
         return
     *older, current = committed
     release = state.release(current.release)
+    if release:
+        counters.begin_epoch(situation, deployment.id, release.build.counter_epoch)
     if release and release.version != deployment.live_version and _has_all_traffic(situation, current, older):
         _mark_live(situation, deployment, release.version)
     if release and deployment.is_starting and _has_reached_its_racks(situation, current):

@@ -148,8 +148,6 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if reasons := _retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
-    if edit.clears_arrays:
-        situation.update_deployment(deployment, clears_counters_at=edit.version)
     _remember(situation, edit, build)
     return (
         pause(situation, edit.name, edit.author, paused=True)
@@ -186,7 +184,8 @@ def _retarget(
 def _is_indistinguishable(release: Release, build: Build, placement: Placement) -> bool:
     has_same_entries = (release.build.banks, release.build.lineage) == (build.banks, build.lineage)
     has_same_code = (release.build.compiler, release.chain) == (build.compiler, build.chain)
-    return has_same_entries and has_same_code and release.placement == placement
+    has_same_counts = release.build.counter_epoch == build.counter_epoch
+    return has_same_entries and has_same_code and has_same_counts and release.placement == placement
 
 
 def _faults(

@@ -63,7 +63,7 @@ class CompileJob:
     seed: int = 0
     is_paused: bool = False
     """A pause keeps traffic on the first of the `earlier` builds, so the others will never serve."""
-    clears_registers: bool = False
+    clears_arrays: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -88,7 +88,8 @@ class Build:
 
     `lineage` names the log of the writes that it meets (see `writes/log.py`). `unused_registers` are still
     declared, though no table uses them any more. They take no room on a switch, and their cells are stored.
-    If any of them has presets, `unused_presets` names a bank with only those.
+    If any of them has presets, `unused_presets` names a bank with only those. `counter_epoch` is the last
+    version that has cleared the counters (see `forwarding/epochs.py`).
     """
 
     chain: Chain
@@ -103,6 +104,7 @@ class Build:
     unused_presets: str = ""
     packet_out_bits: tuple[int, ...] | None = None
     """The widths in the header of a controller's packets, if it has a CPU port and they are known."""
+    counter_epoch: int = 0
 
     @property
     def registers(self) -> list[Register]:
@@ -224,12 +226,8 @@ class Deployment:
     load_at_stop: Load = field(default_factory=dict)
     has_unclosed_routes: bool = False
     """A restore has ended its routes without closing them, and what they lost is yet to be counted."""
-    clears_counters_at: int | None = None
-    """The version by which its counters are to be cleared, until they have been."""
-
-    @property
-    def is_due_for_clearing(self) -> bool:
-        return self.clears_counters_at is not None and (self.live_version or 0) >= self.clears_counters_at
+    counter_epoch: int = 0
+    """That of the version that serves. The counts of earlier epochs are dropped."""
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)

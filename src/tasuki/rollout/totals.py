@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding import NO_DEPLOYMENT
-from tasuki.rollout.state import Cells, State, Totals
+from tasuki.forwarding.epochs import since_epoch
+from tasuki.rollout.state import Arrays, Cells, State, Totals
 
 
 def owner_of(segment: str) -> str:
@@ -14,6 +15,12 @@ def owner_of(segment: str) -> str:
 
 def is_kept(state: State, deployment: str) -> bool:
     return deployment in state.deployments or deployment == NO_DEPLOYMENT
+
+
+def uncleared(state: State, deployment: str, arrays: Arrays) -> Arrays:
+    """Leave out the counts that a version which serves has cleared."""
+    known = state.deployments.get(deployment)
+    return since_epoch(arrays, known.counter_epoch) if known and known.counter_epoch else arrays
 
 
 def add_to_totals(
@@ -29,7 +36,7 @@ def add_to_totals(
         return
     totals = state.totals.get(deployment, Totals())
     arrays = dict(totals.counters)
-    for name, cells in (counters or {}).items():
+    for name, cells in uncleared(state, deployment, counters or {}).items():
         arrays[name] = add_cells([arrays.get(name, {}), cells])
     summed = Counter(totals.counts) + Counter(counts)
     state.totals[deployment] = Totals(

@@ -24,6 +24,7 @@ from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
+from tasuki.forwarding.epochs import in_epoch, of_epoch
 from tasuki.rollout import (
     AdminState,
     Deployment,
@@ -75,7 +76,7 @@ class RegisterWrite:
 
 @dataclass(frozen=True, slots=True)
 class Counts:
-    """`arrays` has the sums, and `live` what each copy that could be reached held.
+    """`arrays` has the sums of one `epoch`, and `live` what each copy that could be reached held.
 
     The sums lack the latest counts of the `silent` copies, which may yet come back with them.
     """
@@ -84,6 +85,7 @@ class Counts:
     live: Mapping[CopyId, Arrays]
     unreachable: tuple[str, ...]
     silent: tuple[CopyId, ...]
+    epoch: int = 0
 
     def require_whole(self) -> None:
         if self.silent:
@@ -96,9 +98,11 @@ class Counts:
 
 async def read_counters(leader: Leader, deployment: Deployment) -> AsyncIterator[bytes]:
     """Read now, and return the JSON of an `api.Counters` in chunks, since it may have millions of cells."""
-    with contextlib.suppress(UnavailableError):  # The answer names the switches that cannot be reached.
-        await clear_counters_if_due(leader, deployment)
-    counts = await read_counts(leader, deployment)
+    while True:
+        epoch = leader.state.deployments.get(deployment.id, deployment).counter_epoch
+        counts = await read_counts(leader, deployment, epoch=epoch)
+        if epoch == leader.state.deployments.get(deployment.id, deployment).counter_epoch:
+            break
     return _as_json(counts, leader.state.totals.get(deployment.id, Totals()).counter_losses)
 
 
@@ -137,15 +141,27 @@ async def wait_for_counts(
         await asyncio.sleep(_ASK_COPIES_AGAIN_AFTER_S)
 
 
+def latest_epoch(state: State, deployment: Deployment) -> int:
+    """Return the epoch of the latest version, which is the one that a controller reads and writes."""
+    present = state.deployments.get(deployment.id, deployment)
+    target = state.release(present.target)
+    return target.build.counter_epoch if target else present.counter_epoch
+
+
 async def read_counts(
-    leader: Leader, deployment: Deployment, *, of: Sequence[CounterWrite] | None = None
+    leader: Leader,
+    deployment: Deployment,
+    *,
+    of: Sequence[CounterWrite] | None = None,
+    epoch: int | None = None,
 ) -> Counts:
     """Add the totals of pipelines that are gone to what each copy holds now, or last reported.
 
     A reprogramming moves a copy's counts into the totals, so a reading that one overtook is made again.
     With `of`, it reads only the cells that those would write, and takes no longer for a large table.
     """
-    only = None if of is None else _cells_of(of)
+    epoch = latest_epoch(leader.state, deployment) if epoch is None else epoch
+    only = None if of is None else _in_epoch(_cells_of(of), epoch)
     for _ in range(MOST_ATTEMPTS):
         await leader.checkpoints.take(
             [c for c in _copies(leader.state, deployment) if is_overruled(leader.state, c)]
@@ -173,7 +189,12 @@ async def read_counts(
     ]
     unreachable.update(copy.switch for copy in missing)
     silent = tuple(copy for copy in missing if copy.switch not in before.observed.dead)
-    return Counts(await _summed([totals, *latest.values()], only), live, tuple(sorted(unreachable)), silent)
+    sums = of_epoch(await _summed([totals, *latest.values()], only), epoch)
+    return Counts(sums, live, tuple(sorted(unreachable)), silent, epoch)
+
+
+def _in_epoch(by_counter: Mapping[str, Answer], epoch: int) -> dict[str, Answer]:
+    return {in_epoch(counter, epoch): each for counter, each in by_counter.items()}
 
 
 async def write_counters(
@@ -190,27 +211,8 @@ async def write_counters(
         return set_counters(now, deployment.id, changes, counts.live, counts.silent)
 
     keyed = repeats.Keyed(deployment.tenant or deployment.name, f"{deployment.id} {request}", request)
-    if changes := await cells_to_change(counts, writes):
+    if changes := _in_epoch(await cells_to_change(counts, writes), counts.epoch):
         await leader.change(partial(repeats.once, keyed if request else None, decide))
-
-
-async def clear_counters_if_due(leader: Leader, deployment: Deployment) -> None:
-    """Set every counter to 0, if a version that asks for that is live and it has not been done."""
-
-    def decide(now: Situation) -> State:
-        present = now.state.deployments.get(deployment.id)
-        if present is None or present.clears_counters_at != deployment.clears_counters_at:
-            return now.state
-        situation = now.draft()
-        situation.update_deployment(present, clears_counters_at=None)
-        return set_counters(situation, deployment.id, changes, counts.live, counts.silent)
-
-    if deployment.is_due_for_clearing:
-        async with leader.checkpoints.setting.shared(deployment.id):
-            counts = await wait_for_counts(leader, deployment)
-            counts.require_whole()
-            changes = await cells_to_change(counts, [CounterWrite(name, None) for name in counts.arrays])
-            await leader.change(decide)
 
 
 async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:

@@ -29,6 +29,7 @@ from tasuki.control.pacing import Pace
 from tasuki.entries import TableEntry, Verb, View
 from tasuki.entries.schema import TOO_MANY_KEYS
 from tasuki.errors import ConflictError, InputError, NotFoundError
+from tasuki.forwarding.epochs import of_epoch
 from tasuki.p4.limits import MAX_MATCH_WORDS
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
@@ -163,7 +164,6 @@ async def _write_once(
             await switch.wait_for_what_was_cut_short()
     async with contextlib.AsyncExitStack() as turns:
         if batch.gives_cells_values:
-            await arrays.clear_counters_if_due(switch.leader, switch.deployment)
             await turns.enter_async_context(switch.controllers.cells_turn)
         if any(plan.counter for plan in batch.plans.values()):
             await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
@@ -282,7 +282,8 @@ def _limit_counter_cells(switch: Switch, pipeline: Pipeline, writes: list[arrays
     for write in writes:
         if write.name in unused and any(write.count):
             wanted.update((write.name, cell) for cell in write.cells or ())
-    held = state.totals[deployment.id].counters if deployment.id in state.totals else {}
+    stored = state.totals[deployment.id].counters if deployment.id in state.totals else {}
+    held = of_epoch(stored, arrays.latest_epoch(state, deployment))
     added = sum(cell not in held.get(name, ()) for name, cell in wanted)
     if added and added + sum(len(held.get(name, ())) for name in unused) > MOST_UNUSED_CELLS:
         most = f"Counters that no table uses may have {MOST_UNUSED_CELLS} cells set, in all."

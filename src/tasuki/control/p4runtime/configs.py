@@ -12,7 +12,6 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import p4
 from tasuki.control.http.routes import submissions
-from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pipeline_configs import program_in, with_config, with_settings
@@ -85,8 +84,6 @@ async def _set(
             await _resume(switch, repeatable)
     if commits:
         await _until_live(switch, switch.deployment.version)
-    if request.action == _Set.VERIFY_AND_COMMIT:
-        await arrays.clear_counters_if_due(switch.leader, switch.deployment)
     await note(_DONE)
 
 
@@ -119,7 +116,7 @@ async def _submit(
         of=before.id,
         sent=repeatable.request if repeatable else None,
         pauses=request.action == _Set.VERIFY_AND_SAVE,
-        clears_arrays=request.action == _Set.VERIFY_AND_COMMIT,
+        clears_arrays=request.action != _Set.RECONCILE_AND_COMMIT,
     )
 
 

@@ -85,7 +85,6 @@ class Reader:
         if (found := self._counts.get(counter)) is None:
             is_first = counter not in self._counters_asked
             self._counters_asked.add(counter)
-            await cells.clear_counters_if_due(self.switch.leader, self.switch.deployment)
             wanted = cells.CounterWrite(counter, [cell] if is_first else None)
             counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment, of=[wanted])
             counts.require_whole()

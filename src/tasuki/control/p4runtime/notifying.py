@@ -20,6 +20,7 @@ from finsy.proto import p4r
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.entries import Kind, Space, TableEntry, TimedRow, View, items
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.digests import Digest, DigestLists, Values
 from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
@@ -229,10 +230,13 @@ def _timed_rows(table: Table, view: View) -> tuple[Mapping[bytes, TimedRow], int
 
 async def _count_hits(switch: Switch, table: Table, cells: tuple[int, ...]) -> Counter[int]:
     counter, fleet = table.hits or "", switch.leader.fleet
-    reads = (fleet.read_counters(*host, {counter: cells}) for host in _hosts_of(switch, {table.name}))
+    releases = switch.leader.state.releases_of(switch.deployment)
+    only = {in_epoch(counter, release.build.counter_epoch): cells for release in releases}
+    reads = (fleet.read_counters(*host, only) for host in _hosts_of(switch, {table.name}))
     packets: Counter[int] = Counter()
     for counts in await asyncio.gather(*reads):
-        packets.update({cell: count for cell, (count, _) in counts.get(counter, {}).items()})
+        for of_one_epoch in counts.values():
+            packets.update({cell: count for cell, (count, _) in of_one_epoch.items()})
     return packets
 
 

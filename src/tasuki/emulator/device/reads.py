@@ -42,7 +42,7 @@ async def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
             rows = _table_entries(Schema(device.name, programs), entries, wanted.table_entry)
             return (p4r.Entity(table_entry=entry) for entry in rows)
         case "counter_entry":
-            counters = {segment: held.engine.counters() for segment, held in device.tables.segments.items()}
+            counters = {segment: device.newest_counters(segment) for segment in device.tables.segments}
             cells = _counter_cells(await schema(device), counters, wanted.counter_entry)
             return (p4r.Entity(counter_entry=cell) for cell in cells)
         case "extern_entry" if wanted.extern_entry.extern_type_id == Extern.ROUTES:

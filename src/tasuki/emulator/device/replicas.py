@@ -39,7 +39,7 @@ class Replicas:
 
     def of(self, binding: Binding, segment: engine.RunningSegment, bank: engine.Bank) -> engine.Replica:
         if binding not in self._replicas:
-            self._replicas[binding] = segment.replica(bank, self._node.exclusive)
+            self._replicas[binding] = segment.replica(bank, self._node.exclusive, binding.counter_epoch)
         return self._replicas[binding]
 
     def keep_only(self, routes: Iterable[NodeRoutes]) -> None:

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import itertools
 import secrets
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from pathlib import Path
@@ -27,6 +28,7 @@ from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
+from tasuki.forwarding.epochs import of_epoch
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
@@ -195,10 +197,29 @@ class Device:
             self.replicas.keep_only(each for number, each in before.items() if routes.get(number) is each)
             with self.node.exclusive():
                 apply_routes(self.node, change, before, routes)
+            self._drop_cleared_counts(change.commits)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()
             self.reporter.state_changed()
+
+    def _drop_cleared_counts(self, commits: Mapping[str, tuple[int, ...]]) -> None:
+        """Drops a segment's counts from before the epochs that run it, once one of those is committed."""
+        epochs: dict[str, list[int]] = defaultdict(list)
+        committed = set()
+        for number, routes in self.routes.items():
+            for binding in routes.bindings.values():
+                epochs[binding.segment].append(binding.counter_epoch)
+                if binding.counter_epoch and number in commits.get(routes.deployment, ()):
+                    committed.add(binding.segment)
+        for segment in committed:
+            self.tables.segments[segment].engine.drop_counts_before(min(epochs[segment]))
+
+    def newest_counters(self, segment: str) -> Counters:
+        """The counts of the latest epoch that runs the segment."""
+        bindings = (binding for routes in self.routes.values() for binding in routes.bindings.values())
+        epoch = max((each.counter_epoch for each in bindings if each.segment == segment), default=0)
+        return of_epoch(self.tables.segments[segment].engine.counters(), epoch)
 
     async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
         """Does nothing if the switch has this pipeline. Like hardware, it never asks if it was drained."""
@@ -272,4 +293,4 @@ class Device:
         self._idle_counters.pop(binding.segment, None)
         bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
         segment = self.tables.segments[binding.segment].engine
-        return segment.bind(self.replicas.of(binding, segment, bank.engine), cells)
+        return segment.bind(self.replicas.of(binding, segment, bank.engine), cells, binding.counter_epoch)

@@ -20,6 +20,7 @@ from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
 from tasuki.errors import InputError
+from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
 from tasuki.forwarding.node import preset_of
 from tasuki.p4 import DROP_PORT, Array, Entries, Program, Queue, is_added, row_id
 
@@ -119,10 +120,10 @@ class RunningSegment:
     def __init__(self, image: SegmentImage) -> None:
         self.image = image
         self.machine_code = MachineCode()
-        arrays = image.arrays.values()
-        self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
         self._own_cells = self.new_cells()
-        self._direct = {counter: DirectCounter() for counter in image.direct.values()}
+        # These two are by the name that a counter has in an epoch.
+        self._counters: dict[str, Counters] = {}
+        self._direct: dict[str, DirectCounter] = {}
         self.digests = {name: DigestRing(widths) for name, widths in image.compiled.digest_widths.items()}
 
     def new_cells(self) -> dict[str, Cells]:
@@ -133,19 +134,22 @@ class RunningSegment:
     def add_bank(image: BankImage) -> Bank:
         return Bank(wrapping(image.words), len(image.words), image.ranks, image.cells, image.presets)
 
-    def replica(self, bank: Bank, exclusive: Exclusive = contextlib.nullcontext) -> Replica:
-        """Returns a bank that can be written to, with no writes yet."""
+    def replica(self, bank: Bank, exclusive: Exclusive = contextlib.nullcontext, epoch: int = 0) -> Replica:
+        """Returns a bank that can be written to, with no writes yet. Its rows count in this epoch."""
         replica = Replica(bank, self.image.formats, exclusive)
         for table, counter in self.image.direct.items():
-            self._direct[counter].add_replica(replica, replica.counters[table])
+            direct = self._direct.setdefault(in_epoch(counter, epoch), DirectCounter())
+            direct.add_replica(replica, replica.counters[table])
         return replica
 
-    def bind(self, entries: Bank | Replica, registers: Mapping[str, Cells] | None = None) -> Runner:
+    def bind(
+        self, entries: Bank | Replica, registers: Mapping[str, Cells] | None = None, epoch: int = 0
+    ) -> Runner:
         """Register arrays that are not named use cells of the segment's own.
 
         One that is still untouched gets the bank's presets. They count as writes, so they reach its standby.
         """
-        replica = self.replica(entries) if isinstance(entries, Bank) else entries
+        replica = self.replica(entries, epoch=epoch) if isinstance(entries, Bank) else entries
         compiled, cells = self.image.compiled, self._own_cells | dict(registers or {})
         for name, own in self._own_cells.items():
             if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
@@ -155,7 +159,7 @@ class RunningSegment:
         workspace = zeroed(WORKSPACE_BYTES // WORD_BYTES)
         workspace.seek(FIRST_CONSTANT * LANES * WORD_BYTES)
         workspace.write(compiled.constants)
-        regions = tuple(self._buffer(region, replica, cells) for region in compiled.regions)
+        regions = tuple(self._buffer(region, replica, cells, epoch) for region in compiled.regions)
         seed = random.getrandbits(WORD_BITS)
         machine = Machine(
             compiled.code,
@@ -180,16 +184,27 @@ class RunningSegment:
 
     @property
     def has_counters(self) -> bool:
-        return not all(map(is_added, self._counters | self._direct))
+        indexed = (each.name for each in self.image.arrays.values() if each.kind == "counter")
+        return not all(map(is_added, (*indexed, *self.image.direct.values())))
+
+    def _declared(self) -> dict[str, Counters | DirectCounter]:
+        every: dict[str, Counters | DirectCounter] = {**self._counters, **self._direct}
+        return {name: held for name, held in every.items() if not is_added(epoch_and_counter(name)[1])}
+
+    def drop_counts_before(self, epoch: int) -> None:
+        """No runner may count in an earlier epoch any more."""
+        for name in self._declared():
+            if epoch_and_counter(name)[0] < epoch:
+                self._counters.pop(name, None)
+                self._direct.pop(name, None)
 
     def counters(self) -> dict[str, Counts]:
-        """The (packets, bytes) of every cell that has counted, by array.
+        """The (packets, bytes) of every cell that has counted, by the array's name in its epoch.
 
         A direct counter has a cell for each `row_id`, whichever banks hold it. Those that the program
         does not declare are left out.
         """
-        arrays = {name: held for name, held in (self._counters | self._direct).items() if not is_added(name)}
-        return {name: counts for name, held in arrays.items() if (counts := held.nonzero())}
+        return {name: counts for name, held in self._declared().items() if (counts := held.nonzero())}
 
     def some_counters(self, wanted: Mapping[str, Iterable[int] | None]) -> dict[str, Counts]:
         """As `counters`, but of some arrays, and of each only the cells that are listed, if any are."""
@@ -200,20 +215,23 @@ class RunningSegment:
         return found
 
     def offer_cells(self, sweep: str) -> dict[str, list[int]]:
-        return {name: counter.offer(sweep) for name, counter in self._direct.items() if not is_added(name)}
+        declared = self._declared()
+        return {name: counter.offer(sweep) for name, counter in self._direct.items() if name in declared}
 
     def forget_cells(self, sweep: str, cells: Mapping[str, Iterable[int]]) -> None:
         for name in cells.keys() & self._direct.keys():
             self._direct[name].forget(sweep, cells[name])
 
-    def _buffer(self, region: Region, replica: Replica, cells: Mapping[str, Cells]) -> mmap:
+    def _buffer(self, region: Region, replica: Replica, cells: Mapping[str, Cells], epoch: int) -> mmap:
         match region.kind:
             case "values":
                 return cells[region.name].values
             case "marks":
                 return cells[region.name].marks
             case "counter":
-                return self._counters[region.name].values
+                if (name := in_epoch(region.name, epoch)) not in self._counters:
+                    self._counters[name] = Counters(self.image.arrays[region.name].size)
+                return self._counters[name].values
             case "forks":
                 return zeroed(self.image.compiled.fork_words)
             case "digests":
