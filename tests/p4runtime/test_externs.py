@@ -162,6 +162,17 @@ def test_rows_that_come_and_go_start_with_full_buckets_and_never_run_out_of_them
     assert len(client.entries(switch.name).table_entries) == 8
 
 
+def test_an_edit_that_brings_more_rows_leaves_the_buckets_of_the_others_spent(new_switch):
+    def rows(*addresses: int) -> list[dict]:
+        return [host(address, meter_config=bursts(1, 1)) for address in addresses]
+
+    switch = new_switch(entries={"table_entries": rows(1, 2, 3)}, **externs.KEYS)
+    switch.rig.client.write(switch.name, insert=rows(4))
+    assert [row_colours(switch, address, 2) for address in range(1, 5)] == [[GREEN, RED]] * 4
+    switch.deploy(entries={"table_entries": rows(*range(2, 10))}, **externs.KEYS)
+    assert [row_colours(switch, address, 1) for address in range(2, 10)] == [[RED]] * 3 + [[GREEN]] * 5
+
+
 def test_a_peak_rate_below_the_committed_one_is_refused_however_it_is_written(new_switch):
     named = [{"meter": "ingress.cell_rates"}, {"meter": "ingress.host_rates"}]
     switch, rates = new_switch(entries={"meter_entries": named}, **externs.KEYS), bursts(1, 1) | {"cir": 5}

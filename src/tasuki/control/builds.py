@@ -12,6 +12,7 @@ from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.entries.groups import check_groups
+from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register, cell_words, preset_of
@@ -83,6 +84,7 @@ def compile_version(
     target_compiler: TargetCompiler,
     kept: Kept | None = None,
     written_rows: Mapping[str, int] | None = None,
+    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None,
 ) -> Compiled | Refusal:
     """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
 
@@ -98,7 +100,7 @@ def compile_version(
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
         program = load_program(request.program, request.entries, without=without)
-        entries = _load_entries(request, program, without)
+        entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}

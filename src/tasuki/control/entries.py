@@ -31,6 +31,7 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import encode
+from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.masks import mend_keys
 from tasuki.errors import (
     ConflictError,
@@ -42,6 +43,7 @@ from tasuki.errors import (
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Fed, Feed
+from tasuki.p4.metering.buckets import BUCKETS_PREFIX
 from tasuki.rollout import Build, Deployment, Release, Situation, intent, version_key
 from tasuki.split import tables_left_out
 from tasuki.store import Term
@@ -353,6 +355,16 @@ class Entries:
             return {}
         async with self._opened(deployment) as writes:
             return writes.written_rows()
+
+    async def meter_rates(self, deployment: Deployment) -> Mapping[str, Mapping[bytes, bytes]]:
+        """Return the present rates of its direct meters' rows, which say where their buckets are."""
+        target = self._state.release(deployment.target)
+        if target is None or not any(each.name.startswith(BUCKETS_PREFIX) for each in target.build.registers):
+            return {}
+        with contextlib.suppress(NotFoundError):  # They are damaged, and this very edit may heal them.
+            async with self._opened(deployment) as writes:
+                return rates_of_direct_meters(writes.view(writes.latest))
+        return {}
 
     def writes_before(self, deployment: str, version: int) -> int:
         """Count the writes to the entries that were the latest before a version, which may not exist yet."""

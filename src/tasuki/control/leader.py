@@ -76,6 +76,7 @@ class Document:
     """A deployment's body as it was sent, and as a worker has parsed it.
 
     It has either the entries that it keeps, or how many written rows its own must fit beside in each table.
+    Its own rows keep the buckets that they have by the present `meter_rates`.
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong.
     """
@@ -84,6 +85,7 @@ class Document:
     request: Request
     kept: Kept | None = None
     written_rows: Mapping[str, int] | None = None
+    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
 
@@ -413,6 +415,7 @@ class Leader:
                 self._target_compiler,
                 document.kept,
                 document.written_rows,
+                document.meter_rates,
             )
             run = partial(self.workers.run, compiling, tenant, is_long=job.improve)
             # How long a first version may be searched depends on how many others wait just then.

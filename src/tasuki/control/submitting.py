@@ -132,7 +132,9 @@ class _Edit:
         """Replace the present entries, by those of `start` or else by those in the document."""
         written_rows = await self.leader.entries.written_rows(self.known.name)
         revise = None if self.dry else self._with_room_for_both_banks
-        return await self._ask(replace(self.document, written_rows=written_rows, revise=revise), start)
+        meter_rates = await self.leader.entries.meter_rates(self.known)
+        document = replace(self.document, written_rows=written_rows, meter_rates=meter_rates, revise=revise)
+        return await self._ask(document, start)
 
     async def _with_room_for_both_banks(self, document: Document, compiled: Compiled) -> Document | None:
         """Have a build made again with new segments, where writes have taken the room in the old ones."""

@@ -22,6 +22,7 @@ from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import DefaultAction, TableEntry
+from tasuki.p4.metering.rates import in_earlier_cells
 
 _ITEMS_IN_A_STEP = 200
 
@@ -211,6 +212,25 @@ def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
                     default = entity.call
         if rows or default:
             tables[name] = p4.TableEntries(tuple(rows), default)
+    return p4.Entries(tables, given.presets)
+
+
+def rates_of_direct_meters(view: View) -> dict[str, Items]:
+    """Return what `with_earlier_buckets` needs of the present entries."""
+    names = {table.rates_table for table in view.schema.tables.values() if table.rates_table}
+    return {name: dict(view.items_in(Space(Kind.ROW, name))) for name in sorted(names)}
+
+
+def with_earlier_buckets(given: p4.Entries, program: p4.Program, rates: Mapping[str, Items]) -> p4.Entries:
+    """Have each row that a version brings keep its direct meter's buckets, if the present entries have it."""
+    tables, declared = dict(given.tables), program.tables()
+    for name in rates.keys() & tables.keys():
+        if all(p4.cell_in(row.calls[0]) is not None for row in tables[name].rows):  # It is still direct.
+            cells = {
+                items.numbers_in(key)[-1]: p4.cell_in(items.calls_in(v)[0]) for key, v in rates[name].items()
+            }
+            earlier = {row_id: cell for row_id, cell in cells.items() if cell is not None}
+            tables[name] = in_earlier_cells(tables[name], earlier, declared[name].max_size)
     return p4.Entries(tables, given.presets)
 
 

@@ -88,6 +88,22 @@ def direct_rate_entries(configs: Mapping[int, MeterConfig]) -> TableEntries:
     return TableEntries(tuple(direct_rate_row(row_id, configs[row_id], cell) for cell, row_id in numbered))
 
 
+def in_earlier_cells(rates: TableEntries, earlier: Mapping[int, int], cell_count: int) -> TableEntries:
+    """Give the rows of a direct meter's rates the cells that they had, which are by the row's id.
+
+    New rows take cells that no earlier row had, if they can, since those still run during the flip.
+    """
+    configs = {
+        row_id: config for row_id, config in (rates_in(r.match, r.calls) for r in rates.rows) if config
+    }
+    cells = {row_id: earlier[row_id] for row_id in configs if earlier.get(row_id, cell_count) < cell_count}
+    kept, used = set(cells.values()), set(earlier.values())
+    free = sorted((cell for cell in range(cell_count) if cell not in kept), key=used.__contains__)
+    cells.update(zip((row_id for row_id in configs if row_id not in cells), free, strict=False))
+    rows = (direct_rate_row(row_id, config, cells[row_id]) for row_id, config in configs.items())
+    return TableEntries(tuple(rows), rates.default)
+
+
 def config_in(call: Call) -> MeterConfig | None:
     if call.action != MEASURE:
         return None
