@@ -301,6 +301,7 @@ Some of these name a part that is still open.
 - [An edit of the controller's headers mangled packet-ins and packet-outs](bug-an-edit-mangled-packet-ins.md)
 - [An edit slipped through a pause, and erased a register](bug-an-edit-slipped-through-a-pause.md)
 - [An edit that added a row refilled other rows' direct meters](bug-an-edit-refilled-other-rows-meters.md)
+- [An edit that changed a register's preset to 0 was ignored](bug-a-preset-of-0-was-ignored.md)
 - [An edit that kept a register, but no longer used it, erased it](bug-an-unused-register-was-erased.md)
 - [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
 - [An edit that moved the CPU port lost packet-ins](bug-a-moved-cpu-port-lost-packet-ins.md)

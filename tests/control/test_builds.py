@@ -74,6 +74,16 @@ def test_undoing_an_edit_that_never_served_keeps_the_register():
     assert register_ids(compiled(deployment(10), serving, held)) == register_ids(serving)
 
 
+def test_presets_of_0_start_a_register_afresh_only_if_it_began_with_others():
+    for before, keeps in [(deployment(10), True), (preset(deployment(10), 5), False)]:
+        first = compiled(before)
+        zeroed = compiled(preset(deployment(10), 0), first)
+        assert (register_ids(zeroed) == register_ids(first)) == keeps
+        assert not any(p4.presets_in_bank(zeroed.blobs[bank]) for bank in zeroed.build.banks)
+        for later in (deployment(10), preset(deployment(10), 0)):
+            assert register_ids(compiled(later, first, zeroed)) == register_ids(zeroed)
+
+
 def test_undoing_held_presets_keeps_the_register():
     serving = compiled(deployment(10))
     held = compiled(preset(deployment(10), 5), serving)

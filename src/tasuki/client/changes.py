@@ -210,7 +210,7 @@ def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
             sign: Literal["-", "~"] = "-" if was and not now else "~"
             yield Change(sign, f"entries of {table}", f"{', '.join(details)}; {len(now):,} in all")
     for register in sorted({*old.presets, *new.presets}):
-        if old.presets.get(register) != new.presets.get(register):
+        if old.presets.get(register, {}) != new.presets.get(register, {}):
             yield Change("~", f"presets of {register}", "it starts afresh" if register in new.presets else "")
 
 

@@ -283,13 +283,16 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
     earlier one, so all are searched: the latest first, or the one that serves if a pause holds the others.
     """
     beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
+    is_zeroed = presets is not None and not presets  # It differs from other presets, and not from none.
+    beginning = "+0" if is_zeroed else beginning
     new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
     began_with_this_version = any(each.id == new_id for build in job.earlier for each in build.registers)
     sources = () if job.clears_arrays or began_with_this_version else job.earlier
     for build in sources if job.is_paused else reversed(sources):
         for register in build.registers:
             has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
-            if has_the_shape and register.id.endswith(beginning):
+            began_alike = register.id.endswith(beginning) or (is_zeroed and not register.has_presets)
+            if has_the_shape and began_alike:
                 return replace(register, writes_per_packet=shape.writes_per_packet)
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
 

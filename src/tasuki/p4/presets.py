@@ -20,7 +20,7 @@ class RegisterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def read_presets(given: Iterable[RegisterEntry], program: Program) -> dict[str, dict[int, int]]:
-    """Return each register's cells that are not 0. A negative value is stored in two's complement."""
+    """Return the cells that are not 0, of each register that is named. Negative ones are two's complement."""
     registers = {name: a for name, a in program.arrays.items() if a.kind == "register" and not is_added(name)}
     values: dict[str, dict[int | None, int]] = {}
     for entry in given:
@@ -37,8 +37,7 @@ def read_presets(given: Iterable[RegisterEntry], program: Program) -> dict[str, 
         total_words += len(indexes) * words(registers[name].bits)
         if total_words > MAX_PRESET_CELLS:
             raise InputError(f"registers may be preset with {MAX_PRESET_CELLS} cells of 64 bits in all")
-        if cells := {index: value for index in indexes if (value := by_index.get(index, for_all))}:
-            presets[name] = cells
+        presets[name] = {index: value for index in indexes if (value := by_index.get(index, for_all))}
     return presets
 
 

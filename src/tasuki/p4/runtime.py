@@ -108,7 +108,7 @@ def dump_entries(entries: Entries, program: Program) -> bytes:
         if held.default:
             rows.append(dump_default(held.default, table))
         rows.extend(dump_entry(entry, table) for entry in held.rows)
-    presets = {"register_entries": write_presets(entries.presets)} if entries.presets else {}
+    presets = {"register_entries": write_presets(entries.presets)} if any(entries.presets.values()) else {}
     return msgspec.json.encode({"table_entries": rows, **presets})
 
 
