@@ -218,6 +218,7 @@ Some of these name a part that is still open.
 - [A rack's last report could be lost in an upgrade](bug-a-racks-last-report-could-be-lost.md)
 - [A receipt stored every rejection of its batch](bug-receipts-stored-every-rejection.md)
 - [A refusal left others moved](bug-a-refusal-left-others-moved.md)
+- [A register that was only declared was read as 0](bug-an-unused-register-was-read-as-0.md)
 - [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)
 - [A relay held too much, and could stop a controller that only sends](bug-a-relay-held-too-many-packets.md)
 - [A release that was stuck was split again only once](bug-a-stuck-release-was-split-again-only-once.md)

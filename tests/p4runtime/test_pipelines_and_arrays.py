@@ -47,14 +47,26 @@ def test_a_commit_whose_caller_gives_up_still_clears_counters_and_registers(swit
     assert not client.counters(switch.name).arrays
 
 
-def test_a_commit_clears_a_register_that_its_pipeline_only_declares(switch):
-    program, controller = json.loads(PROGRAM), switch.primary()
+def only_declaring_its_register() -> bytes:
+    program = json.loads(PROGRAM)
     for action in program["actions"]:
         action["primitives"] = [
             each for each in action["primitives"] if not each["op"].startswith("register")
         ]
+    return json.dumps(program).encode()
+
+
+def test_a_register_that_is_only_declared_is_read_with_the_cells_that_it_keeps(switch):
+    controller = switch.primary()
     controller.write((MODIFY, cell(9)))
-    controller.set_pipeline(Set.VERIFY_AND_COMMIT, p4_device_config=json.dumps(program).encode())
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4_device_config=only_declaring_its_register())
+    assert controller.read(cell(0)) == [cell(9)]
+
+
+def test_a_commit_clears_a_register_that_its_pipeline_only_declares(switch):
+    controller = switch.primary()
+    controller.write((MODIFY, cell(9)))
+    controller.set_pipeline(Set.VERIFY_AND_COMMIT, p4_device_config=only_declaring_its_register())
     controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
     assert controller.read(cell(0)) == [cell(0)]
 

@@ -6,13 +6,14 @@ one owner, which is asked.
 """
 
 import asyncio
+import bisect
 import contextlib
 import secrets
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from itertools import islice
 from typing import TypeVar
 
@@ -25,6 +26,7 @@ from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.epochs import in_epoch, of_epoch
+from tasuki.p4 import presets_in_bank
 from tasuki.rollout import (
     AdminState,
     Deployment,
@@ -366,8 +368,10 @@ def register_to_read(state: State, deployment: Deployment, name: str, indexes: r
 
     During a pause it is the one that serves. Raises ConflictError if that has no such cells.
     """
-    latest, serving = _registers_of(state, deployment).get(name), _serving_in_a_pause(state, deployment)
-    if serving is None or latest is None:
+    build = state.target(state.deployments.get(deployment.id, deployment)).build
+    latest = next((register for register in build.registers if register.name == name), None)
+    serving = _serving_in_a_pause(state, deployment)
+    if serving is None or latest is None or (latest in build.unused_registers and name not in serving):
         return latest
     found = serving.get(name)
     if found is None or found.width_bits > latest.width_bits or indexes.stop > found.size:
@@ -380,12 +384,52 @@ async def each_cell(
 ) -> AsyncIterator[tuple[int, int]]:
     """Yield the index and the value of some cells. A page is read only once the last has been taken."""
     start = indexes.start
+    if register and (stored := await _stored_cells(leader, deployment, register)) is not None:
+        for index in indexes:
+            yield index, stored(index)
+        return
     while start < indexes.stop:
         page = register and await _next_page(leader, deployment, register, range(start, indexes.stop))
         values, stop = (page.nonzero(), page.stop) if page else ({}, indexes.stop)
         for index in range(start, stop):
             yield index, values.get(index, 0)
         start = stop
+
+
+async def _stored_cells(
+    leader: Leader, deployment: Deployment, register: Register
+) -> Callable[[int], int] | None:
+    """Return how to look up the cells of a register that is only declared, or None if a switch owns them."""
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    while time.monotonic() < deadline_s:
+        state = leader.state
+        build, current = (
+            state.target(state.deployments.get(deployment.id, deployment)).build,
+            state.current(deployment.id),
+        )
+        if register not in build.unused_registers or (current and register.id in current.routing.holders):
+            return None
+        if (
+            current is None or register.id not in current.keepers
+        ):  # Else its last writes are yet to be stored.
+            if pages := state.saved_cells.get(register.id):
+                return _looking_up(pages)
+            bank = await leader.blobs.get(build.unused_presets) if build.unused_presets else b"{}"
+            presets = presets_in_bank(bank).get(register.name, {})
+            return lambda index: presets.get(index, 0)
+        await asyncio.sleep(_RETRY_AFTER_S)
+    raise UnavailableError(f"The cells of register {register.name!r} have yet to be stored.")
+
+
+def _looking_up(pages: Sequence[Page]) -> Callable[[int], int]:
+    """Only one page is unpacked at a time."""
+    unpacked = lru_cache(maxsize=1)(lambda number: pages[number].nonzero())
+
+    def look_up(index: int) -> int:
+        number = bisect.bisect_right(pages, index, key=lambda page: page.start) - 1
+        return int(unpacked(number).get(index, 0)) if number >= 0 else 0
+
+    return look_up
 
 
 async def _next_page(leader: Leader, deployment: Deployment, register: Register, among: range) -> Page | None:
