@@ -413,6 +413,7 @@ Some of these name a part that is still open.
 - [Two Writes left a state that neither order gives](bug-two-writes-left-a-mixed-state.md)
 - [Two Writes still left a mixed state if the leader died](bug-two-writes-mixed-at-a-change-of-leader.md)
 - [Two banks and a write passed a table's size](bug-two-banks-passed-a-tables-size.md)
+- [Two writes of cells alone mixed at a change of leader](bug-writes-of-cells-alone-mixed.md)
 - [Undoing an edit that never served emptied the registers](bug-undo-empties-registers.md)
 - [Unreported copies cancelled a crash's losses](bug-copies-hid-a-crashs-losses.md)
 - [Updates that came to nothing silenced the leader](bug-a-failed-write-silenced-the-leader.md)

@@ -13,12 +13,15 @@ import grpc
 import pytest
 from finsy.proto import gnmi, p4r
 
-from tasuki.control.p4runtime import notifying, streams
+from tasuki.control.inspection import arrays
+from tasuki.control.p4runtime import batches, notifying, streams
+from tasuki.control.p4runtime.kinds import Plan
 from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.externs import Digests
+from tasuki.writes import Repeatable
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import TO_CONTROLLER, with_wider_headers
@@ -298,3 +301,23 @@ async def test_a_host_that_an_undo_brings_back_is_not_asked_for_its_old_digests(
         pump._fetch_from({host})
         assert [await asked.get() for _ in expected] == expected
         pump._fetch_from(set())
+
+
+@pytest.mark.parametrize(("names", "steps"), [("ab", ["begun", "a", "b", "done"]), ("a", ["a", "done"])])
+async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(monkeypatch, names, steps):
+    async def no_receipt(*_):
+        return None
+
+    async def note_progress(*_, leaves_cells=False):
+        taken.append("begun" if leaves_cells else "done")
+
+    async def write_register(_leader, _deployment, name, *_, **__):
+        taken.append(name)
+
+    taken, batch = [], batches._Batch(len(names), is_atomic=False)
+    batch.plans = {at: Plan(register=arrays.RegisterWrite(name, range(1))) for at, name in enumerate(names)}
+    leader = SimpleNamespace(entries=SimpleNamespace(earlier_answer=no_receipt, note_progress=note_progress))
+    monkeypatch.setattr(arrays, "write_register", write_register)
+    switch = SimpleNamespace(leader=leader, deployment=SimpleNamespace(name="switch"))
+    await batches._carry_out(switch, batch, Repeatable("key", "request"), None, needs_an_edit=False)
+    assert taken == steps

@@ -188,14 +188,16 @@ class Entries:
             )
         return earlier
 
-    async def note_progress(self, deployment: Deployment, repeatable: Repeatable, progress: bytes) -> None:
+    async def note_progress(
+        self, deployment: Deployment, repeatable: Repeatable, progress: bytes, *, leaves_cells: bool = False
+    ) -> None:
         """Store how far a request has come, for `earlier_answer`. All that it wrote must be live."""
         writes = self._writer.deployment(deployment.id)
-        writes.note_progress(repeatable, progress, time.monotonic())
+        writes.note_progress(repeatable, progress, time.monotonic(), leaves_cells=leaves_cells)
         await self._wait(writes, live=0)
 
     def has_cut_short(self, deployment: Deployment) -> bool:
-        """Say whether an earlier leader wrote the entries of a request that has yet to set its cells."""
+        """Say whether an earlier leader began a request that has yet to set some of its cells."""
         return bool(self._writer.deployment(deployment.id).cut_short)
 
     def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:

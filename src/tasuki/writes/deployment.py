@@ -512,9 +512,12 @@ class DeploymentWrites:
             raise InputError("This Idempotency-Key was already used, for a different request.")
         return Written(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
 
-    def note_progress(self, repeatable: Repeatable, progress: bytes, now_s: float) -> None:
+    def note_progress(
+        self, repeatable: Repeatable, progress: bytes, now_s: float, *, leaves_cells: bool = False
+    ) -> None:
         """Keep how far a request has come beyond its entries. No log is compacted for these, so they age."""
-        self._keep_receipt(repeatable.key, Receipt(repeatable.request, self.latest.version, 0, {}, progress))
+        receipt = Receipt(repeatable.request, self.latest.version, 0, {}, progress)
+        self._keep_receipt(repeatable.key, structs.replace(receipt, leaves_cells=leaves_cells))
         self._progress_noted_s.pop(repeatable.key, None)
         self._progress_noted_s[repeatable.key] = now_s
         while len(self._progress_noted_s) > KEPT_RECEIPTS:

@@ -84,6 +84,13 @@ class _Batch:
                 return True
         return False
 
+    @property
+    def sets_cells_in_steps(self) -> bool:
+        """Whether a leader could die with only some of its cells set. Counters take one step together."""
+        writes = [plan.register for plan in self.plans.values() if plan.register]
+        is_one_cell = len(writes) == 1 and len(writes[0].cells or ()) == 1
+        return bool(writes) and (not is_one_cell or any(plan.counter for plan in self.plans.values()))
+
     def progress(self, *, is_done: bool) -> bytes:
         """Only the first few errors keep their messages, since no answer has those of the others."""
         statuses = {position: error.status.value for position, error in self._errors.items()}
@@ -198,6 +205,8 @@ async def _carry_out(
         leaves_cells = batch.gives_cells_values and not is_only_entries
         await _write_entries(switch, batch, replace(how, progress=progress, leaves_cells=leaves_cells))
     batch.stop_if_atomic()
+    if repeatable and not earlier and batch.sets_cells_in_steps:
+        await _keep_turn(switch, batch, repeatable)
 
     await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
     name = repeatable.name if repeatable else ""
@@ -209,6 +218,13 @@ async def _carry_out(
     has_a_whole_receipt = is_only_entries and any(plan.update for plan in batch.plans.values())
     if repeatable and batch.plans and not has_a_whole_receipt:
         await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
+
+
+async def _keep_turn(switch: Switch, batch: _Batch, repeatable: Repeatable) -> None:
+    """Have the next leader wait for a batch's repeat, unless the receipt of its entries does that."""
+    entries, deployment = switch.leader.entries, switch.deployment
+    if await entries.earlier_answer(deployment.name, repeatable) is None:
+        await entries.note_progress(deployment, repeatable, batch.progress(is_done=False), leaves_cells=True)
 
 
 async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
