@@ -112,7 +112,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
-- [Clearing millions of counters is one step of the leader](bug-clearing-millions-of-counters.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
@@ -332,6 +331,7 @@ Some of these name a part that is still open.
 - [Byte counters depended on the cut](bug-byte-counters-depended-on-the-cut.md)
 - [Cached pipelines filled the leader](bug-cached-pipelines-filled-the-leader.md)
 - [Changing a member 1,100 times wedged its deployment](bug-changing-a-member-wedged-writes.md)
+- [Clearing millions of counters held the leader for seconds](bug-clearing-millions-of-counters.md)
 - [Clones stayed left out, and a stash stayed](bug-clones-stayed-left-out.md)
 - [Copies that egress dropped were never limited](bug-dropped-copies-were-never-limited.md)
 - [Counts that had been shown fell](bug-shown-counts-fell.md)

@@ -1,15 +1,16 @@
-# Open: clearing millions of counters is one step of the leader
+# Clearing millions of counters held the leader for seconds
 
-**How it shows.** One Write that cleared 524,288 cells which had counted silenced the leader for 0.6 s. That grows with the
-cells, so some three million would have it replaced. A tenant needs six switches' worth of counters for that, and their copies.
+**Seen.** A review of the fixes for secrets, tokens and costly requests cleared 524,288 cells which had counted, in one Write. That silenced
+the leader for 0.6 s, so some three million would have had it replaced.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Cause.** One decision worked out every cell's correction, at about 0.9 s for a million.
 
-**Cause.** A deployment's counts are one record in the store. A clear works out every cell's correction in one decision, and any
-change encodes the whole record.
+**Fix.** A change of more than 2,000 cells is worked out in a thread, from the state as it was. The leader's step only checks that the
+deployment's stored counts are still those, and takes the result over. It is still one commit, so a repeat clears nothing twice. That commit
+encodes the deployment's counts, at about 0.07 s for a million cells, as each of their checkpoints does. `VERIFY_AND_COMMIT` [no longer
+clears anything](bug-a-commit-wiped-its-own-counts.md).
 
-**What was tried.** [All else is now paced](bug-many-counters-silenced-the-leader.md), which brought it down from 1.9 s. A clear in
-several commits would encode the record each time, and a repeat after a crash could clear some cells twice. It needs counts that
-are stored in pages, as registers are, and that was not done.
+**Test.** `test_no_step_of_the_leader_goes_through_the_cells_that_are_cleared` in `tests/control/test_many_counters.py`. It replaces a test
+that was expected to fail, and asked for several commits.
 
-**Test.** `tests/control/test_many_counters.py`, where it is expected to fail.
+**Cost.** Reads of that deployment's counters wait meanwhile.

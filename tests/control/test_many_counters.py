@@ -2,16 +2,20 @@
 
 import asyncio
 import json
+import sys
+from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from tasuki import api
+from tasuki.control.gates import Gates
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.batches import MOST_COUNTER_CELLS
 from tasuki.emulator.device import reads
 from tasuki.rollout import Totals
-from tasuki.rollout.counters import set_counters
+from tasuki.rollout.counters import CopyId, set_counters
 from tasuki.wire.p4runtime.externs import CountersQuery
 from tests.rollout.test_custody import counting_cluster
 
@@ -61,18 +65,51 @@ async def test_a_switch_answers_one_query_for_counters_in_each_round_of_its_loop
     assert "read read" not in " ".join(order)
 
 
-@pytest.mark.xfail(reason="a deployment's counts are one record, which one step of the leader changes whole")
-async def test_no_step_clears_more_cells_than_a_batch_may_set():
-    situation, changed = counting_cluster().situation, []
-    held = dict.fromkeys(range(MOST_COUNTER_CELLS + 1), (1, 64))
+class TracedLeader:
+    """Counts the lines that each of its steps runs. `meanwhile` happens just before the first."""
+
+    def __init__(self, situation, meanwhile=None):
+        self._situation, self._meanwhile, self.lines = situation, meanwhile, []
+        self.checkpoints = SimpleNamespace(reading=Gates())
+
+    def situation(self):
+        return self._situation
+
+    def _become(self, state):
+        self._situation = replace(self._situation, state=state)
+
+    async def change(self, decide):
+        def count(*_):
+            self.lines[-1] += 1
+            return count
+
+        if self._meanwhile and not self.lines:
+            self._become(self._meanwhile(self._situation))
+        self.lines.append(0)
+        tracer = sys.gettrace()
+        sys.settrace(count)
+        try:
+            self._become(decide(self._situation))
+        finally:
+            sys.settrace(tracer)
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+async def test_no_step_of_the_leader_goes_through_the_cells_that_are_cleared(is_overtaken):
+    situation = counting_cluster().situation
+    switch = situation.state.current("a").routing.holders["a:r0"][0]
+    tally, held = situation.state.tallies[switch], dict.fromkeys(range(MOST_COUNTER_CELLS + 1), (1, 64))
+    copy = CopyId(switch, "a:X0", tally.boot, tally.pipeline)
     situation.state.totals["a"] = Totals(counters={"c": held})
+    another = partial(set_counters, deployment="a", wanted={"d": {0: (7, 7)}}, read={}, silent=())
+    leader = TracedLeader(situation, another if is_overtaken else None)
 
-    async def change(decide):
-        before, after = (each.totals["a"].counters["c"] for each in (situation.state, decide(situation)))
-        changed.append(sum(count != after[cell] for cell, count in before.items()))
-
-    counts, deployment = arrays.Counts({"c": held}, {}, (), ()), situation.state.deployments["a"]
+    counts = arrays.Counts({"c": dict.fromkeys(held, (2, 128))}, {copy: {"c": held}}, (), ())
     await arrays.write_counters(
-        SimpleNamespace(change=change), deployment, counts, [arrays.CounterWrite("c", None)]
+        leader, situation.state.deployments["a"], counts, [arrays.CounterWrite("c", None)]
     )
-    assert max(changed) <= MOST_COUNTER_CELLS
+    state = leader.situation().state
+    assert max(leader.lines) < MOST_COUNTER_CELLS // 10
+    assert state.totals["a"].counters["c"] == dict.fromkeys(held, (-1, -64))
+    assert state.checkpoints[switch].counters["a:X0"]["c"] == held
+    assert ("d" in state.totals["a"].counters) == is_overtaken

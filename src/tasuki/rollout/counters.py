@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping, Set
 from dataclasses import replace
 from typing import NamedTuple
 
+from tasuki.errors import ConflictError
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Arrays, Cells, Checkpoint, Event, State, Tally, Totals
 from tasuki.rollout.totals import add_cells, add_to_totals, owner_of, uncleared
@@ -96,6 +97,45 @@ def set_counters(
     return state
 
 
+def adopt_counts(given: Situation, deployment: str, before: State, after: State) -> State:
+    """Take over a change of a deployment's stored counts that was worked out aside, from an earlier state.
+
+    It takes no time with the number of cells. Raises ConflictError if those counts have changed since.
+    """
+    if _all_stored(given.state, deployment) != _all_stored(before, deployment):
+        raise ConflictError("The stored counts changed meanwhile.")
+    state = given.draft().state
+    if deployment in state.deployments and deployment in after.totals:
+        totals = state.totals.get(deployment, Totals())
+        state.totals[deployment] = replace(totals, counters=after.totals[deployment].counters)
+    for switch, new in after.checkpoints.items():
+        counters, overruled = _of(deployment, new.counters), _of(deployment, new.overruled)
+        if (counters or overruled) and new is not before.checkpoints.get(switch):
+            old = state.checkpoints.get(switch, Checkpoint())
+            state.checkpoints[switch] = Checkpoint(
+                {**old.counters, **counters}, {**old.overruled, **overruled}
+            )
+    return state
+
+
+def _all_stored(state: State, deployment: str) -> object:
+    """Return all that a change of a deployment's counts rests on. What is unchanged compares at once."""
+    by_switch = {}
+    for switch, tally in state.tallies.items():
+        checkpoint = state.checkpoints.get(switch, Checkpoint())
+        parts = [
+            _of(deployment, each) for each in (tally.counters, checkpoint.counters, checkpoint.overruled)
+        ]
+        if any(parts) or any(owner_of(segment) == deployment for segment in state.node(switch).segments):
+            by_switch[switch] = tally.boot, tally.pipeline, parts
+    epoch = known.counter_epoch if (known := state.deployments.get(deployment)) else None
+    return epoch, state.totals.get(deployment, Totals()).counters, by_switch
+
+
+def _of(deployment: str, by_segment: Mapping[str, Arrays]) -> dict[str, Arrays]:
+    return {segment: arrays for segment, arrays in by_segment.items() if owner_of(segment) == deployment}
+
+
 def begin_epoch(situation: Situation, deployment: str, epoch: int) -> None:
     """Drop what is stored of a deployment's earlier epochs, now that a version of this one serves."""
     state = situation.state
@@ -105,13 +145,9 @@ def begin_epoch(situation: Situation, deployment: str, epoch: int) -> None:
     if totals := state.totals.get(deployment):
         state.totals[deployment] = replace(totals, counters=uncleared(state, deployment, totals.counters))
     for switch, checkpoint in list(state.checkpoints.items()):
-        own = {
-            segment: uncleared(state, deployment, arrays)
-            for segment, arrays in checkpoint.counters.items()
-            if owner_of(segment) == deployment
-        }
-        if own:
-            state.checkpoints[switch] = replace(checkpoint, counters={**checkpoint.counters, **own})
+        if own := _of(deployment, checkpoint.counters):
+            kept = {segment: uncleared(state, deployment, arrays) for segment, arrays in own.items()}
+            state.checkpoints[switch] = replace(checkpoint, counters={**checkpoint.counters, **kept})
 
 
 def forget_cells(

@@ -37,7 +37,14 @@ from tasuki.rollout import (
     repeats,
     stopping,
 )
-from tasuki.rollout.counters import CopyId, counting_copies, is_overruled, last_known, set_counters
+from tasuki.rollout.counters import (
+    CopyId,
+    adopt_counts,
+    counting_copies,
+    is_overruled,
+    last_known,
+    set_counters,
+)
 from tasuki.rollout.routes import holders_of
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 
@@ -55,6 +62,7 @@ _MOST_WORDS_IN_AN_ANSWER = 1 << 16
 """The page that goes beyond this is the last."""
 
 Answer = TypeVar("Answer")
+Decide = Callable[[Situation], State]
 Arrays = Mapping[str, Mapping[int, tuple[int, int]]]
 
 
@@ -213,8 +221,30 @@ async def write_counters(
         return set_counters(now, deployment.id, changes, counts.live, counts.silent)
 
     keyed = repeats.Keyed(deployment.tenant or deployment.name, f"{deployment.id} {request}", request)
-    if changes := _in_epoch(await cells_to_change(counts, writes), counts.epoch):
-        await leader.change(partial(repeats.once, keyed if request else None, decide))
+    change_once = partial(repeats.once, keyed if request else None)
+    changes = _in_epoch(await cells_to_change(counts, writes), counts.epoch)
+    if sum(map(len, changes.values())) > _CELLS_IN_A_STEP:
+        await _change_aside(leader, deployment, decide, change_once)
+    elif changes:
+        await leader.change(partial(change_once, decide))
+
+
+async def _change_aside(
+    leader: Leader, deployment: Deployment, decide: Decide, change_once: Callable[[Decide, Situation], State]
+) -> None:
+    """Work out a change of many counts in a thread, so that the leader's step only has to take it over.
+
+    No checkpoint or later write gets in between, so only a failure or a reprogramming makes it start again.
+    """
+    async with leader.checkpoints.reading.alone(deployment.id):
+        for _ in range(MOST_ATTEMPTS):
+            given = leader.situation()
+            decided = await asyncio.to_thread(decide, given)
+            adopt = partial(adopt_counts, deployment=deployment.id, before=given.state, after=decided)
+            with contextlib.suppress(ConflictError):
+                await leader.change(partial(change_once, adopt))
+                return
+    raise UnavailableError(f"The switches of {deployment.name} keep changing.")
 
 
 async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
