@@ -158,15 +158,23 @@ def test_an_atomic_batch_that_another_write_makes_fail_makes_no_version(new_swit
 
 
 def test_a_commit_does_not_clear_what_its_own_version_has_counted(switch):
-    controller, _client = switch.primary(), switch.rig.client
+    """A spare copy is silent meanwhile, so that nothing could be read or cleared before the packet comes."""
+    controller, client = switch.primary(), switch.rig.client
+    controller.write((INSERT, HOST))
+    switch.mark_of(frame(1))
+    spares = set(client.deployment(switch.name).hosts) - {client.registers(switch.name)[0].owner}
     with ThreadPoolExecutor() as pool:
-        with never_live(switch):
+        switch.rig.cluster.signal(signal.SIGSTOP, *spares)
+        try:
             commit = pool.submit(controller.set_pipeline, Set.VERIFY_AND_COMMIT)
             eventually(lambda: has_version(switch, 2))
-            wait([pool.submit(controller.write, (INSERT, HOST))], timeout=1)
-            switch.send(frame(1))
+            client.wait_until_live(switch.name, 2)
+            assert controller.write((INSERT, HOST)) == ["OK"]
+            switch.mark_of(frame(1))
+        finally:
+            switch.rig.cluster.signal(signal.SIGCONT, *spares)
         commit.result()
-    switch.delivered()
+    eventually(lambda: not client.counters(switch.name).unreachable)
     assert hits(controller) == 1
 
 
