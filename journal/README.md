@@ -358,6 +358,7 @@ Some of these name a part that is still open.
 - [On a fabric of two models, one ternary table and one counter were refused](bug-a-model-without-tcam-got-a-ternary-table.md)
 - [On full cores, a backlog fed itself](bug-a-backlog-fed-itself-on-full-cores.md)
 - [On one machine, a rotation left etcd's key as it was](bug-rotation-kept-etcds-key.md)
+- [On several machines, a meter limited nothing if its program read the timestamp](bug-a-meter-met-several-clocks.md)
 - [On several machines, the store of a stopped cluster could not be reached](bug-stopped-store-on-several-machines.md)
 - [One Read showed half of an atomic Write](bug-a-read-showed-half-an-atomic-write.md)
 - [One SIGTERM just after `tasuki upgrade` skipped the planned stop](bug-signal-after-upgrade.md)

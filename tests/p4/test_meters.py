@@ -12,10 +12,10 @@ from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4 import Assign, Const, Param, op
 from tasuki.split import ALL_PASSES
-from tests.support.chains import differences, split_at_random
+from tests.support.chains import differences, loaded, split_at_random
 from tests.support.programs import replicating
 from tests.support.programs.drawing import draw
-from tests.support.programs.samples import OUT, A, B, frame, out_of, running
+from tests.support.programs.samples import OUT, SUM, A, B, frame, out_of, running, step
 
 GREEN, YELLOW, RED = range(3)
 RUN = p4.Meter(OUT, "m", A)
@@ -126,6 +126,26 @@ def test_a_meter_survives_random_cuts(seed):
     _, packets = draw(program, seed, count=16)
     packets = [*packets, *[(1, frame(a=1, b=1))] * 5]
     assert not differences(program, split_at_random(program, Random(seed), ALL_PASSES), entries, packets)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_meter_goes_by_its_own_switchs_clock_whatever_those_before_it_say(seed):
+    source = branching()
+    reading = step(
+        "reads the time", Assign(SUM, source.intrinsic(p4.ARRIVAL_TIME)), Assign(A, op("&", SUM, 0))
+    )
+    nodes = {reading.name: replace(reading, next="first"), **source.ingress.nodes}
+    program, entries = load(replace(source, ingress=p4.Pipeline(reading.name, nodes)), {"config": CONFIG})
+    split = split_at_random(program, Random(seed), ALL_PASSES)
+    chain = [p4.Interpreter(*each) for each in loaded(program, split, entries)]
+    colours = []
+    for number in range(4):
+        port, packet = 1, frame(b=1)
+        for segment, switch in zip(split.segments, chain, strict=True):
+            outcome = switch.process(port, packet, now_us=0 if segment.registers else number % 2 * 10**9)
+            port, packet = outcome.port, outcome.frame
+        colours.append(out_of(outcome) - 110)
+    assert colours == [GREEN, GREEN, YELLOW, RED]
 
 
 def test_a_meter_that_the_entries_do_not_name_is_left_as_it_is():

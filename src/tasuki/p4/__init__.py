@@ -50,6 +50,7 @@ from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
 from tasuki.p4.interpreter.values import apply_operator, stored
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX, later_by
+from tasuki.p4.metering.clocks import hiding_meters_clocks, with_meters_clocks
 from tasuki.p4.metering.rates import (
     RATES_PREFIX,
     MeterConfig,
@@ -305,6 +306,7 @@ __all__ = [
     "fit_together",
     "flatten",
     "greatest_growth_bytes",
+    "hiding_meters_clocks",
     "implicit_reads",
     "implicit_writes",
     "in_program_order",
@@ -340,5 +342,6 @@ __all__ = [
     "unused_tables",
     "valid",
     "walk",
+    "with_meters_clocks",
     "writes",
 ]

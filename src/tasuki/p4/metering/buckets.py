@@ -26,9 +26,9 @@ BUCKETS_PREFIX = f"{METER_PREFIX}_buckets."
 
 _GREEN, _YELLOW, _RED = 0, 1, 2
 _MILLION = 1_000_000
-_TIME_BITS = 48
+TIME_BITS = 48
 _DEBT_BITS = BURST_BITS + _MILLION.bit_length()
-_CELL_BITS = _TIME_BITS + 2 * _DEBT_BITS
+_CELL_BITS = TIME_BITS + 2 * _DEBT_BITS
 _OWNER_BITS = 3 * 64 - _CELL_BITS  # So much of a row's id fills the cell's last word.
 
 _MOST_LAG_US = _MILLION
@@ -44,7 +44,7 @@ _PARAMETERS = (
 
 def later_by(cell: int, lag_us: int) -> int:
     """Return a cell as it would be on a clock that is `lag_us` ahead of the one that wrote it."""
-    last_us = (cell >> 2 * _DEBT_BITS) % (1 << _TIME_BITS)
+    last_us = (cell >> 2 * _DEBT_BITS) % (1 << TIME_BITS)
     return cell + (max(lag_us, -last_us) << 2 * _DEBT_BITS) if cell else 0
 
 
@@ -97,10 +97,11 @@ class Buckets:
         with_owner = op("|", op("<<", self.index, _CELL_BITS), value)
         return WriteRegister(self.register.name, Param(len(_PARAMETERS)), with_owner)
 
-    def _measure(self, now_us: Field, units: Expression) -> tuple[Statement, ...]:
+    def _measure(self, clock: Field, units: Expression) -> tuple[Statement, ...]:
+        now_us = self.field("now_us", TIME_BITS)
         cir, cburst, pir, pburst = map(Param, range(len(_PARAMETERS)))
-        cell, last_us = self.field("cell", self.register.bits), self.field("last_us", _TIME_BITS)
-        elapsed_us = self.field("elapsed_us", _TIME_BITS)
+        cell, last_us = self.field("cell", self.register.bits), self.field("last_us", TIME_BITS)
+        elapsed_us = self.field("elapsed_us", TIME_BITS)
         committed, peak = self.field("committed", _DEBT_BITS), self.field("peak", _DEBT_BITS)
         cost = op("*", units, _MILLION)
 
@@ -119,11 +120,12 @@ class Buckets:
         yellow_or_green = op("?", overdraws(committed, cburst), _YELLOW, _GREEN)
         debts = op("|", op("<<", committed, _DEBT_BITS), peak)
         return (
+            Assign(now_us, clock),  # It comes first: see `clocks.py`.
             *self._load(cell),
             Assign(peak, cell),
             Assign(committed, op(">>", cell, _DEBT_BITS)),
             Assign(last_us, op(">>", cell, 2 * _DEBT_BITS)),
-            Assign(elapsed_us, op("usat_cast", op("-", now_us, last_us), _TIME_BITS)),
+            Assign(elapsed_us, op("usat_cast", op("-", now_us, last_us), TIME_BITS)),
             Assign(last_us, op("?", is_on_another_clock, now_us, op("+", last_us, elapsed_us))),
             *refill(committed, cir, cburst),
             *refill(peak, pir, pburst),

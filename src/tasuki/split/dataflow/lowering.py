@@ -27,7 +27,7 @@ from tasuki.split.parsing import (
 
 def lower(program: p4.Program) -> Dataflow:
     """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
-    program = p4.counting_own_bytes(with_stable_names(program))
+    program = p4.counting_own_bytes(with_stable_names(p4.hiding_meters_clocks(program)))
     read_in_egress = p4.read_after_queueing(program)
     measures = p4.PACKET_LENGTH in read_in_egress
     program = noting_lengths(without_stacks(program)) if measures else without_stacks(program)

@@ -29,7 +29,7 @@ _START = f"{PREFIX}start"
 
 
 def segment_program(flow: Dataflow, part: Part) -> p4.Program:
-    return _Writer(flow, part).program()
+    return p4.with_meters_clocks(_Writer(flow, part).program())
 
 
 class _Writer:

@@ -56,7 +56,7 @@ def exits(code: p4.Node | p4.Action) -> bool:
 
 def outline_of(source: p4.Program) -> Outline:
     """Raises `UnsupportedError` for a program in which the length of a header cannot be followed."""
-    program = without_stacks(p4.counting_own_bytes(with_stable_names(source)))
+    program = without_stacks(p4.counting_own_bytes(with_stable_names(p4.hiding_meters_clocks(source))))
     if varying := {name for name, header in program.headers.items() if header.has_varbit}:
         _check_lengths_stay(program, varying)
         program = noting_copied_lengths(noting_lengths(program))

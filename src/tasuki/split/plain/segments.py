@@ -37,7 +37,7 @@ _Body = Sequence[p4.Statement]
 
 
 def segment_program(outline: Outline, liveness: Liveness, incoming: Cut, outgoing: Cut | None) -> p4.Program:
-    return _Writer(outline, liveness, incoming, outgoing).program()
+    return p4.with_meters_clocks(_Writer(outline, liveness, incoming, outgoing).program())
 
 
 def carried_field(header: str, cut: Cut, field: p4.Field) -> p4.Field:
