@@ -4,10 +4,11 @@ from itertools import product
 
 import pytest
 
+from tasuki.forwarding import Deliver, Export, Forward, Ingress, Run
 from tasuki.forwarding.messages import Claim
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
-from tests.support.graphs import COUNT, stateful
+from tests.support.graphs import COUNT, Graph, stateful
 
 SEEDS = range(8)
 
@@ -167,3 +168,21 @@ def test_a_whole_copy_brings_the_names_of_the_orders_that_are_in_it():
     wake(scene, "d")
     retry(scene)
     assert scene.nodes["d"].has_carried_out(COUNT.id, order)
+
+
+def test_links_that_carry_only_register_writes_come_back_after_every_break():
+    graph = Graph(1, registers=(COUNT,))
+    run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    graph.add("d", Run(0, 1, standby=True))
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
+    graph.stream("bd", Export((COUNT,), relays=0), (COUNT,))
+    graph.stream("bcd", Export((), witness_of=(COUNT,), relays=1), (COUNT,))
+    scene = Scene(graph.routes())
+    for _ in range(3):
+        fence(scene, "b")
+        wake(scene, "b")
+        retry(scene)
+        send(scene, 5)
+    scene.tick_all()
+    assert len(scene.delivered) == 15
+    assert standby_has_all(scene)

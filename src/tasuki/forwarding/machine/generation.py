@@ -394,6 +394,14 @@ class Generation:
         for vertex in closing_on:
             vertex.sources = [source for source in vertex.sources if source != neighbour]
 
+    def passing_writes(self) -> set[str]:
+        """The neighbours on routes of register writes that have not ended in order, open or not."""
+        neighbours: set[str] = set()
+        for vertex in self.vertices:
+            if vertex.entry.watched and not vertex.whole:
+                neighbours.update(vertex.entry.sources, (hop.node for hop in vertex.hops()))
+        return neighbours
+
     def awaited(self) -> Iterator[str]:
         """The neighbours whose silence would hold something up, or hide an owner's death."""
         yield from self.unbound - self.dead
@@ -406,7 +414,4 @@ class Generation:
             if self.is_doubted:
                 yield from +self.outbound
         if self.awake and not self.superseded:
-            for vertex in self.vertices:
-                if vertex.entry.watched and not vertex.whole:
-                    yield from (source for source in vertex.entry.sources if source not in self.dead)
-                    yield from (hop.node for hop in vertex.hops() if hop.node not in self.dead)
+            yield from self.passing_writes() - self.dead

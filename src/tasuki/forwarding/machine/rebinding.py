@@ -63,7 +63,8 @@ class Rebinding:
             self._stop_awaiting(generation, neighbour)
             may_return = True
         elif neighbour in generation.live_neighbours():
-            may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
+            is_needed = generation.has_open_edge(neighbour) or neighbour in generation.passing_writes()
+            may_return = neighbour not in generation.unbound and is_needed
         else:
             return
         if generation.superseded or not may_return:
