@@ -150,6 +150,7 @@ Some of these name a part that is still open.
 - [A drain never tried the split that would fit](bug-a-drain-never-tried-a-smaller-split.md)
 - [A drain of large registers dropped packets](bug-a-snapshot-of-registers-dropped-packets.md)
 - [A drain or a crash raised a version's bytes](bug-a-move-raised-the-bytes.md)
+- [A drain to another machine refilled a meter](bug-a-moved-meter-was-refilled.md)
 - [A drain with no fault changed a register, some time after a partition](bug-drain-changes-register.md)
 - [A drain with no leave to drop cut flows off for good](bug-a-drain-without-leave-kept-dropping.md)
 - [A drain's dry run foretold wrongly](bug-a-drains-dry-run-foretold-wrongly.md)

@@ -15,6 +15,7 @@ from typing import cast
 
 from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
+from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.exports import Exports
@@ -85,7 +86,12 @@ class Node:
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
         self._datapath, packet_loop = new_datapath(fabric.metadata_budget_bytes, fence_s)
         self._machine = NodeMachine(
-            name, fabric, segments=segments, new_cells=Cells, new_loop=lambda _: packet_loop
+            name,
+            fabric,
+            segments=segments,
+            new_cells=Cells,
+            new_buckets=BucketCells,
+            new_loop=lambda _: packet_loop,
         )
         self._exports = Exports(self._machine, self._datapath)
         self._load = MachineLoad(time.monotonic())

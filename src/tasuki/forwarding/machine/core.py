@@ -23,7 +23,7 @@ from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
-from tasuki.forwarding.machine.registers import Cells, Registers, StandbyRoute
+from tasuki.forwarding.machine.registers import Cells, NewCells, Registers, StandbyRoute
 from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
@@ -89,13 +89,14 @@ class NodeMachine:
         fabric: Fabric,
         *,
         segments: Callable[[Binding, Mapping[str, Any]], Runner],
-        new_cells: Callable[[int, int], Cells],
+        new_cells: NewCells,
+        new_buckets: NewCells | None = None,
         new_loop: Callable[[int], Loop] = PacketLoop,
     ) -> None:
-        """`segments` is given a binding's cells by array name, and `new_cells` a width and a size."""
+        """`segments` is given a binding's cells by array name. `new_buckets` makes those of meters."""
         self._name = name
         self._segments = segments
-        self._registers = Registers(new_cells)
+        self._registers = Registers(new_cells, new_buckets or new_cells)
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes))
         self._budget_bytes = fabric.metadata_budget_bytes
         self.recable(fabric.cabling(name))

@@ -17,7 +17,7 @@ from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.messages import STAMP_STEP, Order, Stamp, Writes
 from tasuki.forwarding.pages import Page
-from tasuki.p4 import is_added
+from tasuki.p4 import BUCKETS_PREFIX, is_added
 
 UNUSED: Stamp = (0, 0)
 RESTORED: Stamp = (0, 1)
@@ -34,6 +34,10 @@ class Cells(Protocol):
     def snapshot(self) -> bytes: ...
     def take_changes(self) -> bytes: ...
     def apply(self, data: bytes, /, *, replace: bool = False) -> None: ...
+
+
+NewCells = Callable[[int, int], Cells]
+"""It is given a width and a size."""
 
 
 class Update(NamedTuple):
@@ -130,8 +134,8 @@ class _Array:
 class Registers:
     """Each method that gives updates expects `note_use` to have been told of every packet run so far."""
 
-    def __init__(self, new_cells: Callable[[int, int], Cells]) -> None:
-        self._new_cells = new_cells
+    def __init__(self, new_cells: NewCells, new_buckets: NewCells) -> None:
+        self._new_cells, self._new_buckets = new_cells, new_buckets
         self._arrays: dict[str, _Array] = {}
         self._kept: Collection[str] = ()
         # The saved cells that have come so far, each with the generation that is to bring them into use.
@@ -163,7 +167,7 @@ class Registers:
         Even if the node has the register now, it may drop that with the very same change.
         """
         if self._restoring.get(register.id, (None,))[0] != generation:
-            self._restoring[register.id] = generation, self._new_cells(register.width_bits, register.size)
+            self._restoring[register.id] = generation, self._cells_for(register)
         self._restoring[register.id][1].restore(page)
 
     def attach(self, vertex: Vertex) -> dict[str, Cells]:
@@ -358,9 +362,13 @@ class Registers:
         array.remember(writes.orders)
         return list(array.updates(writes.cells, writes.orders, replace=writes.replace))
 
+    def _cells_for(self, register: Register) -> Cells:
+        new = self._new_buckets if register.name.startswith(BUCKETS_PREFIX) else self._new_cells
+        return new(register.width_bits, register.size)
+
     def _new_array(self, register: Register, saved: Cells | None) -> _Array:
         """Owner and standby get the same saved cells, and any write, of any generation, is newer."""
-        array = _Array(register, saved or self._new_cells(register.width_bits, register.size))
+        array = _Array(register, saved or self._cells_for(register))
         array.stamp = RESTORED if saved else UNUSED
         return array
 

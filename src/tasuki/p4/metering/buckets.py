@@ -28,7 +28,8 @@ _GREEN, _YELLOW, _RED = 0, 1, 2
 _MILLION = 1_000_000
 TIME_BITS = 48
 _DEBT_BITS = BURST_BITS + _MILLION.bit_length()
-_CELL_BITS = TIME_BITS + 2 * _DEBT_BITS
+TIME_POSITION = 2 * _DEBT_BITS
+_CELL_BITS = TIME_BITS + TIME_POSITION
 _OWNER_BITS = 3 * 64 - _CELL_BITS  # So much of a row's id fills the cell's last word.
 
 _MOST_LAG_US = _MILLION

@@ -1,0 +1,23 @@
+"""A meter's buckets mean the same on a machine that has booted at another time."""
+
+from random import Random
+
+import pytest
+
+from tasuki import p4
+from tasuki.emulator.engine.buckets import BucketCells
+
+HOUR_US = 3600 * 10**6
+
+
+@pytest.mark.parametrize("width_bits", [152, 192])
+@pytest.mark.parametrize("lag_us", [HOUR_US, -HOUR_US, 0])
+@pytest.mark.parametrize("take", [BucketCells.snapshot, BucketCells.take_changes])
+def test_the_times_of_buckets_are_moved_to_the_clock_of_their_new_holder(take, lag_us, width_bits):
+    random, booted_us = Random(0), 10**15
+    here, there = (BucketCells(width_bits, 64, lambda at=at: at) for at in (booted_us, booted_us - lag_us))
+    for index in range(0, 64, 2):
+        owner_bits, last_us = random.getrandbits(width_bits - 152), random.randrange(2 * HOUR_US)
+        here.apply(here.records_for([index], owner_bits << 152 | last_us << 104 | random.getrandbits(104)))
+    there.apply(take(here))
+    assert there.nonzero() == {index: p4.later_by(cell, lag_us) for index, cell in here.nonzero().items()}
