@@ -112,6 +112,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
+- [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
@@ -271,6 +272,7 @@ Some of these name a part that is still open.
 - [A switch was listed as drained while it carried traffic](bug-a-drained-switch-carried-traffic.md)
 - [A switch with no links kept its copies](bug-a-switch-with-no-links-kept-its-copies.md)
 - [A switch's loader kept its sockets, so the switch could not restart](bug-a-loader-kept-its-switchs-sockets.md)
+- [A table with a direct meter could not shrink round its rows](bug-a-metered-table-could-not-shrink.md)
 - [A tenant that was added again was given its predecessor's answer to a write](bug-tenant-inherited-write-receipts.md)
 - [A tenant who kept editing held a drain](bug-a-tenant-who-kept-editing-held-a-drain.md)
 - [A tenant's own reads could end its stream](bug-a-read-rate-ended-a-stream.md)

@@ -173,6 +173,31 @@ def test_an_edit_that_brings_more_rows_leaves_the_buckets_of_the_others_spent(ne
     assert [row_colours(switch, address, 1) for address in range(2, 10)] == [[RED]] * 3 + [[GREEN]] * 5
 
 
+def with_hosts_of(size: int) -> dict:
+    program = json.loads(externs.PROGRAM)
+    (hosts,) = (table for table in program["pipelines"][0]["tables"] if table["name"].endswith("hosts"))
+    hosts["max_size"] = size
+    return externs.KEYS | {"program": program, "p4info": None}
+
+
+def test_a_table_with_rates_can_shrink_round_the_rows_that_are_left(new_switch):
+    switch = new_switch(entries={"table_entries": [host(0, meter_config=bursts(1, 1))]}, **with_hosts_of(8))
+    client = switch.rig.client
+    client.write(switch.name, insert=[host(n, meter_config=bursts(1, 1)) for n in range(1, 8)])
+    client.write(switch.name, delete=[host(n) for n in range(6)])
+    switch.deploy(keep_entries=True, **with_hosts_of(3))
+    client.write(switch.name, insert=[host(9, meter_config=bursts(1, 1))])
+    assert [row_colours(switch, address, 1) for address in (6, 7, 9) * 2] == [[GREEN]] * 3 + [[RED]] * 3
+
+
+@pytest.mark.xfail(reason="Buckets are a register, and one of another size starts afresh.", strict=True)
+def test_a_table_with_rates_keeps_its_buckets_when_it_grows(new_switch):
+    switch = new_switch(entries={"table_entries": [host(1, meter_config=bursts(1, 1))]}, **with_hosts_of(8))
+    assert row_colours(switch, 1, 2) == [GREEN, RED]
+    switch.deploy(keep_entries=True, **with_hosts_of(16))
+    assert row_colours(switch, 1, 1) == [RED]
+
+
 def test_a_peak_rate_below_the_committed_one_is_refused_however_it_is_written(new_switch):
     named = [{"meter": "ingress.cell_rates"}, {"meter": "ingress.host_rates"}]
     switch, rates = new_switch(entries={"meter_entries": named}, **externs.KEYS), bursts(1, 1) | {"cir": 5}

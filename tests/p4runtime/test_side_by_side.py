@@ -21,7 +21,7 @@ from tasuki.control.p4runtime.switch import Controllers
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.externs import Digests
-from tasuki.writes import Repeatable
+from tasuki.writes import Repeatable, Write
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import TO_CONTROLLER, with_wider_headers
@@ -319,5 +319,7 @@ async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(m
     leader = SimpleNamespace(entries=SimpleNamespace(earlier_answer=no_receipt, note_progress=note_progress))
     monkeypatch.setattr(arrays, "write_register", write_register)
     switch = SimpleNamespace(leader=leader, deployment=SimpleNamespace(name="switch"))
-    await batches._carry_out(switch, batch, Repeatable("key", "request"), None, needs_an_edit=False)
+    await batches._carry_out(
+        switch, batch, Write((), repeatable=Repeatable("key", "request")), None, needs_an_edit=False
+    )
     assert taken == steps

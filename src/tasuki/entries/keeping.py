@@ -68,6 +68,8 @@ def misfits(
             found.append(
                 f"the {len(held)} entries of {space}: it would have room for {schema.capacity(space)}"
             )
+        elif _has_fewer_buckets(space, origin, schema):
+            continue  # Its rows get other cells.
         elif held and not schema.allows_all_of(origin, space):
             step = items.Step(_ITEMS_IN_A_STEP)
             for key, value in held.items():
@@ -105,6 +107,10 @@ def carry_over(old: Catalog, contents: Contents, schema: Schema) -> Generator[No
         elif _is_a_resized_meter(rows, origin, schema):  # The file fills it, and the old cells go on top.
             carried.cut_off.update((rows, default))
             carried.rewritten[rows] = _cells_below(schema.capacity(rows), contents.spaces[rows])
+        elif _has_fewer_buckets(rows, origin, schema):
+            carried.tables[name] = schema.tables[name]
+            carried.cut_off.update((rows, default))
+            carried.rewritten[rows] = yield from _in_the_first_cells(contents.spaces[rows])
         else:
             carried.tables[name] = origin.tables[name]
             yield from _carry_space(default, old, contents, schema, carried)
@@ -245,6 +251,26 @@ def _is_a_resized_meter(space: Space, origin: Schema, schema: Schema) -> bool:
         return False
     is_direct = any(table.rates_table == space.name for table in origin.tables.values())
     return not is_direct and origin.capacity(space) != schema.capacity(space)
+
+
+def _has_fewer_buckets(space: Space, origin: Schema, schema: Schema) -> bool:
+    """Say whether a space has a direct meter's rates, whose table the new version makes smaller."""
+    is_direct = all(
+        any(t.rates_table == space.name for t in each.tables.values()) for each in (origin, schema)
+    )
+    return space.kind is Kind.ROW and is_direct and schema.capacity(space) < origin.capacity(space)
+
+
+def _in_the_first_cells(rates: Items) -> Generator[None, None, Items]:
+    """Number the cells of a direct meter's rates anew. The last argument of each row is its cell."""
+    renumbered, step = {}, items.Step(_ITEMS_IN_A_STEP)
+    for cell, (key, value) in enumerate(rates.items()):
+        if step.is_full_after(value):
+            yield
+        (call,) = items.calls_in(value)
+        calls = items.pack_calls([p4.Call(call.action, (*call.arguments[:-1], cell))])
+        renumbered[key] = items.value_of(items.order_in(value), items.encode_body(items.Body((), calls)))
+    return renumbered
 
 
 def _has_rates_of_other_rows(name: str, origin: Schema, schema: Schema) -> bool:

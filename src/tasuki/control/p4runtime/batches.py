@@ -35,7 +35,7 @@ from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
-from tasuki.writes import Write, Written
+from tasuki.writes import Repeatable, Write, Written
 from tasuki.writes.log import pack_codes, unpack_codes
 
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
