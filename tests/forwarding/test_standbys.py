@@ -186,3 +186,10 @@ def test_links_that_carry_only_register_writes_come_back_after_every_break():
     scene.tick_all()
     assert len(scene.delivered) == 15
     assert standby_has_all(scene)
+
+
+def test_a_generation_that_is_removed_just_as_its_routes_break_is_left_alone():
+    scene = Scene(stateful(1, "b"))
+    scene.nodes["b"].end_session("d")
+    scene.remove("b", 1)
+    assert not scene.nodes["b"].progress()

@@ -38,7 +38,8 @@ class Standbys:
     def review(self, vertices: Iterable[Vertex]) -> None:
         """Acts on those of some entries that are on a route of register writes, and have lost a link."""
         for vertex in vertices:
-            if vertex.entry.watched and vertex.generation.awake and not vertex.whole:
+            is_held = vertex.generation.awake and self._traffic.vertices.get(vertex.tag) is vertex
+            if vertex.entry.watched and is_held and not vertex.whole:
                 if vertex.entry.groups and vertex.hop_for_writes is None:
                     self.note_break_after(vertex, 0)
                 if not vertex.generation.dead.isdisjoint(vertex.entry.sources):
