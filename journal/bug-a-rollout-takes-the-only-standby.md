@@ -11,6 +11,9 @@ worse than counted drops. To keep two holders throughout, each rollout would fir
 disturbs, on a switch that must itself be drained. That is a new phase of rollouts and of their rehearsal, and full fabrics have no room for it.
 The placer already prefers switches that nobody uses. Here the other deployment needed two of three.
 
+A stand-by copy of the cells alone, on a neighbour that lacks the segment, would need no reprogramming. But its memory would be charged to no stage,
+which breaks the promise that no switch exceeds its limits. Neither way has been built.
+
 **Test.** `tests/rollout/test_lone_holders.py`, which is expected to fail.
 
 **Cost.** None.
