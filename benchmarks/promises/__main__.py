@@ -52,8 +52,9 @@ def make_record(given: argparse.Namespace) -> None:
     with (
         contextlib.nullcontext() if given.attach else started(rig(file, given.record / "state")) as processes
     ):
-        api = Api(given.attach or processes.state / "cluster.json")
-        Run(settings, api, Recorder(given.record), processes).play()
+        recorder = Recorder(given.record)
+        api = Api(given.attach or processes.state / "cluster.json", recorder)
+        Run(settings, api, recorder, processes).play()
 
 
 def main() -> int:

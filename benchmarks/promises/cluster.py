@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from .record import Note
+from .record import Note, Recorder
 from .workload import read_json
 
 PATIENCE_S = 240
@@ -39,9 +39,9 @@ class Answer:
 
 
 class Api:
-    def __init__(self, cluster_file: Path) -> None:
+    def __init__(self, cluster_file: Path, recorder: Recorder | None = None) -> None:
         info = read_json(cluster_file)
-        self.cluster_file = cluster_file
+        self.cluster_file, self._recorder = cluster_file, recorder
         self._token = info["token"]
         self._addresses = [urlsplit(url).netloc for url in info["api"]]
         self._leader = self._addresses[0]
@@ -85,11 +85,26 @@ class Api:
             response = connection.getresponse()
             if response.status == 307:
                 self._leader = urlsplit(response.headers["Location"]).netloc
-            return response.status, json.loads(response.read() or "{}")
+            body = response.read()
+            if response.status >= 400 and self._recorder:
+                form = {
+                    "type": response.headers["Content-Type"],
+                    "is_problem": _is_problem(response.status, body),
+                }
+                self._recorder.note("error", path=path, status=response.status, at=time.time(), **form)
+            return response.status, json.loads(body or "{}")
         except (OSError, http.client.HTTPException, ValueError):
             return NO_ANSWER, {}
         finally:
             connection.close()
+
+
+def _is_problem(status: int, body: bytes) -> bool:
+    try:
+        problem = json.loads(body)
+        return bool(problem["status"] == status and problem["title"] and problem["detail"])
+    except (ValueError, KeyError, TypeError):
+        return False
 
 
 class Processes:

@@ -171,23 +171,22 @@ class Controllers:
 
     @contextlib.contextmanager
     def _connected(self, role: str) -> Iterator[Controller]:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = "{}:{}".format(*free.getsockname())
-        with (
-            _running_connect(address, self.api.cluster_file.parent, self.recorder.folder / f"{role}.log"),
-            grpc.insecure_channel(address, [("grpc.max_reconnect_backoff_ms", 500)]) as channel,
-        ):
-            grpc.channel_ready_future(channel).result(CONNECT_WITHIN_S)
+        with connected_channel(CONTROLLED, self.api, self.recorder.folder / f"{role}.log") as channel:
             controller = Controller(role, channel, self.recorder)
             with contextlib.closing(controller):
                 yield controller
 
 
 @contextlib.contextmanager
-def _running_connect(address: str, state: Path, log: Path) -> Iterator[None]:
-    arguments = [command(), "connect", CONTROLLED, "--listen", address, "--state", state]
+def connected_channel(name: str, api: Api, log: Path) -> Iterator[grpc.Channel]:
+    """Yield a channel to a deployment, through a `tasuki connect` of its own."""
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = "{}:{}".format(*free.getsockname())
+    arguments = [command(), "connect", name, "--listen", address, "--state", api.cluster_file.parent]
     with log.open("a") as output, subprocess.Popen(arguments, stdout=output, stderr=output) as connect:
         try:
-            yield
+            with grpc.insecure_channel(address, [("grpc.max_reconnect_backoff_ms", 500)]) as channel:
+                grpc.channel_ready_future(channel).result(CONNECT_WITHIN_S)
+                yield channel
         finally:
             connect.kill()

@@ -13,9 +13,11 @@ from pathlib import Path
 
 import numpy as np
 
+from . import errands
+from .machines import CONTROL_MACHINES, NODE_MACHINES
 from .probes import CONTROLLED, MIRROR, TALLY, WRITTEN
 from .record import Note, Record, read_record
-from .verdicts import PROMISES, TARGETS
+from .verdicts import PROMISES, TARGETS, Check
 from .verdicts.evidence import Evidence
 from .verdicts.excuses import LEADERLESS_ROLES
 
@@ -127,13 +129,13 @@ def _lose_amid_an_edit(*events: tuple[float, str, int], lasting_s: float = 2, sp
 
 
 def _lose_after_a_pause(role: str) -> Lie:
-    """Every switch, or every endpoint, was paused, and woke 1.2 s before the packet was sent."""
+    """Every switch, or every endpoint, was paused, and woke 0.5 s before the packet was sent."""
 
     def lie(record: Record) -> Record:
         doctored = _lose(role, 1, 4)(record)
         nodes = record.setup["fabric"]["switches" if role == "switch" else "endpoints"]
         fault = record.notes["fault"][0]
-        fault.update(how="pause", names=[node["name"] for node in nodes], until=fault["at"] + 2.8)
+        fault.update(how="pause", names=[node["name"] for node in nodes], until=fault["at"] + 3.5)
         return doctored
 
     return lie
@@ -278,7 +280,7 @@ def _delay(record: Record) -> None:
 
 def _delay_under_a_leader(record: Record) -> None:
     _fail(record, "switch", [record.setup["fabric"]["switches"][0]["name"]], 0)
-    record.received["at"][_pulse_arrivals(record)[-1]] += 30
+    record.received["at"][_pulse_arrivals(record)[-1]] += 22
 
 
 def _freeze_counts_while_racks_deliver(record: Record) -> None:
@@ -510,7 +512,162 @@ def _restored(record: Record) -> Note:
     return _first(record, "restore", code=0)
 
 
+def _pause_in_place_of_the_crash(lie: Lie) -> Lie:
+    """Two switches are only paused, or cut off, where the other lie has one killed."""
+
+    def milder(record: Record) -> None:
+        lie(record)
+        record.notes["fault"][0].update(how="pause", names=_switches(record)[:2])
+
+    return milder
+
+
+def _switches(record: Record) -> list[str]:
+    return [switch["name"] for switch in record.setup["fabric"]["switches"]]
+
+
+def _overtake(role: str, how: str, since_s: float, until_s: float) -> Lie:
+    """A packet arrives after the next of its flow. The only fault's times are counted from its sending."""
+
+    def lie(record: Record) -> None:
+        earlier, later = _pulse_arrivals(record)[-2:]
+        record.received["at"][earlier] = record.received["at"][later] + 0.001
+        at = record.sent["at"][record.received["serial"][earlier]]
+        span = {"at": at + since_s, "struck": at + since_s, "until": at + until_s}
+        record.notes["fault"] = [{"role": role, "how": how, "names": _switches(record)[:1], **span}]
+        _clue(record, f"to {record.when(at)}")
+
+    return lie
+
+
+def _hold_up_after_a_return(record: Record) -> None:
+    _fail(record, "switch", _switches(record)[:1], 9.5)
+    record.notes["fault"][0]["how"] = "pause"
+    record.received["at"][_pulse_arrivals(record)[-1]] += 14
+    _clue(record, "probe.pulse")
+
+
+def _go_live_under_a_pause(record: Record) -> None:
+    """No packet could show it, since all the versions are equal."""
+    at = _first(record, "write", name="probe.pulse")["ended"]
+    record.notes["hold"].append({"name": "probe.pulse", "at": at, "until": np.inf})
+
+
+def _count_as(reason: str) -> Lie:
+    """One packet is lost with no node failed, and counted under this reason."""
+
+    def lie(record: Record) -> Record:
+        doctored = _lose("switch", 0)(record)
+        for reading in record.notes["statuses"]:
+            reading["rows"].get("probe.pulse", {})["drops"] = {}
+        _pulse(record)["drops"] = {reason: 1}
+        _clue(record, "probe.pulse")
+        return doctored
+
+    return lie
+
+
+def _count_late(lag_s: float, *, is_cut_off: bool, says_so: bool) -> Lie:
+    """One packet is lost among quick ones, and a reading lacks it so long after."""
+
+    def lie(record: Record) -> Record:
+        doctored = _lose("switch", 0)(record)
+        at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]]
+        doctored.received["at"] = record.sent["at"][doctored.received["serial"]] + 0.01
+        _pulse(record).update(drops={}, stale_counts_s=lag_s if says_so else None)
+        last = record.notes["statuses"][-1] | {"asked": at + lag_s, "ended": at + lag_s}
+        record.notes["statuses"] = [*(r for r in record.notes["statuses"] if r["ended"] < at), last]
+        cut = {"machine": NODE_MACHINES[0], "from": CONTROL_MACHINES}
+        fault = {"role": "control", "how": "cut", "names": [], "cut": cut, "at": at - 1, "until": at + 20}
+        record.notes["fault"] = [fault] * is_cut_off
+        _clue(record, f"by {lag_s:.1f} s")
+        return doctored
+
+    return lie
+
+
+def _report_a_loss_with_no_event(record: Record) -> None:
+    _repeat_count(1)(record)
+    _pulse(record)["register_losses"] = 1
+    record.notes["event"] = []
+
+
+def _misread_after_a_report(record: Record) -> None:
+    """A loss is reported, but nothing has crashed."""
+    _misread("register", cells={})(record)
+    record.notes["statuses"][-1]["rows"][TALLY]["register_losses"] = 1
+
+
+def _calm_errands(record: Record, errand: int) -> list[Note]:
+    """Takes every fault away, and returns the arrivals of this kind."""
+    record.notes["fault"] = []
+    if not (arrivals := [each for each in record.notes["errand_arrival"] if each["errand"] == errand]):
+        raise NothingToDoctorError("no such errand arrived")
+    return arrivals
+
+
+def _lose_an_errand(errand: int) -> Lie:
+    def lie(record: Record) -> None:
+        lost = _calm_errands(record, errand)[-1]
+        record.notes["errand_arrival"].remove(lost)
+        record.notes["errand_session"].append({"name": errands.METERED, "at": 0, "until": np.inf})
+        _clue(record, record.when(_first(record, "errand", serial=lost["serial"])["at"]))
+
+    return lie
+
+
+def _lose_the_digests(record: Record) -> None:
+    record.notes["errand_digest"] = []
+    _clue(record, "no digest")
+
+
+def _recolour(colour: int, clue: str) -> Lie:
+    """The meter's last hundred packets, as when an edit refills its bucket, or its rate is lost."""
+
+    def lie(record: Record) -> None:
+        for arrival in _calm_errands(record, errands.METER)[-100:]:
+            arrival["colour"] = colour
+        _clue(record, clue)
+
+    return lie
+
+
+def _miscount_dead_ends(reason: str) -> Lie:
+    def lie(record: Record) -> None:
+        record.notes["statuses"][-1]["rows"][errands.METERED]["drops"][reason] = 0
+
+    return lie
+
+
+def _steer(action: str, **read: object) -> Lie:
+    """After the controller's last step comes one more, and this is read. No node has failed."""
+
+    def lie(record: Record) -> None:
+        last = next(step for step in reversed(record.notes["steering"]) if step["read"])
+        times = dict.fromkeys(
+            ("began", "ended", "asked", "read_by"), record.notes["steering"][-1]["read_by"] + 99
+        )
+        step = {"action": action, "code": "OK", "key": 0, "value": 10**6, "read": last["read"] | read}
+        record.notes["fault"] = []
+        record.notes["steering"].append(last | step | times)
+        _clue(record, record.when(times["began"]))
+
+    return lie
+
+
 LIES: dict[str, Lie] = {
+    "flows_keep_order": _overtake("control", "stop", -3, -1),
+    "woken_nodes_carry": _hold_up_after_a_return,
+    "pauses_hold": _go_live_under_a_pause,
+    "errors_are_problems": lambda r: _first(r, "error").update(is_problem=False),
+    "unknown_keys_are_errors": lambda r: _first(r, "unknown_key").update(status=200),
+    "drops_have_true_reasons": _count_as("no_path"),
+    "written_cells_last": _steer("cell"),
+    "pipelines_clear_or_keep": _steer("VERIFY_AND_COMMIT", cells=[0, 0, 0], rows=[0, 0, 0], packets=10**6),
+    "primaries_hear_everything": _lose_an_errand(errands.PACKET_IN),
+    "meters_keep_their_rates": _recolour(0, "too many"),
+    "dead_ends_are_counted": _miscount_dead_ends("too_many_passes"),
+    "errands_lose_nothing": _lose_an_errand(errands.READ),
     "acknowledgements_last": lambda r: _pulse(r).update(version=_pulse(r)["version"] - 1),
     "keys_apply_once": lambda r: _first(r, "write", action="repeat")["answer"].update(version=-1),
     "misfits_are_refused": lambda r: _first(r, "write", action="misfit")["answer"].update(reasons=[]),
@@ -569,6 +726,19 @@ LIES: dict[str, Lie] = {
 }
 # Where a check makes an allowance, more lies try to hide behind it.
 MORE_LIES: dict[str, list[Lie]] = {
+    "flows_keep_order": [_overtake("switch", "pause", -5, -2), _overtake("switch", "kill", -40, 40)],
+    "drops_have_true_reasons": [_count_as("program"), _count_as("too_big")],
+    "old_writes_survive": [_pause_in_place_of_the_crash(_set_a_register_back)],
+    "lost_writes_are_reported": [_report_a_loss_with_no_event],
+    "pipelines_clear_or_keep": [
+        _steer("VERIFY_AND_COMMIT", cells=[1, 0, 0], rows=[0, 0, 0], packets=0),
+        _steer("VERIFY_AND_COMMIT", cells=[0, 0, 0], rows=[1, 0, 0], packets=0),
+        _steer("RECONCILE_AND_COMMIT", cells=[10**6, 0, 0]),
+        _steer("RECONCILE_AND_COMMIT", packets=-1),
+    ],
+    "primaries_hear_everything": [_lose_the_digests],
+    "meters_keep_their_rates": [_recolour(2, "too few")],
+    "dead_ends_are_counted": [_miscount_dead_ends("no_such_port")],
     "several_failures_cost_a_second": [
         _lose_between_readings(60),
         _lose_between_readings(-60, 60),
@@ -599,6 +769,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     "registers_read_true": [
         _misread("register", cells={"0": 10**9}),
         _misread("register", owner=None, cells={}),
+        _misread_after_a_report,
     ],
     "counters_keep_count": [_misread("counter", packets=10**9), _lose_counts_in_silence],
     "entries_follow_their_rules": [
@@ -620,14 +791,32 @@ MORE_LIES: dict[str, list[Lie]] = {
         lambda r: _restored(r)["values"][WRITTEN].append(1),
         lambda r: _restored(r).update(arrivals=_restored(r)["arrivals"][1:]),
     ],
-    "registers_keep_count": [_miscount_before_a_deletion],
+    "registers_keep_count": [_miscount_before_a_deletion, _pause_in_place_of_the_crash(_repeat_count(1))],
     "one_version_each": [_serve_a_held_version],
     "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],
     "budget_holds": [lambda r: _pulse(r).update(metadata_bytes=999)],
     "drops_are_counted": [_uncount_before_a_deletion],
-    "counts_keep_up": [_delay_and_freeze_counts, _freeze_counts_while_racks_deliver],
+    "counts_keep_up": [
+        _delay_and_freeze_counts,
+        _freeze_counts_while_racks_deliver,
+        _count_late(5.5, is_cut_off=False, says_so=False),
+        _count_late(9, is_cut_off=True, says_so=False),
+        _count_late(9, is_cut_off=False, says_so=True),
+    ],
     "buffering_ends": [_delay_under_a_leader],
 }
+
+
+def lies_for(check: Check) -> list[Lie]:
+    return [LIES[check.__name__], *MORE_LIES.get(check.__name__, ())]
+
+
+def exposed(check: Check, lie: Lie, true: Record, known: set[str]) -> list[str]:
+    """Return the breaches that the check finds only once the lie is planted."""
+    doctored = copy.deepcopy(true)
+    doctored = lie(doctored) or doctored
+    found = sorted(set(check(Evidence(doctored)).breaches) - known)
+    return [breach for breach in found if all(clue["text"] in breach for clue in doctored.notes["clue"])]
 
 
 def main(folder: Path, only: list[str]) -> int:
@@ -635,16 +824,13 @@ def main(folder: Path, only: list[str]) -> int:
     honest = Evidence(true)
     for check in (check for check in PROMISES + TARGETS if not only or check.__name__ in only):
         name, known = check.__name__, set(check(honest).breaches)
-        for lie in (LIES[name], *MORE_LIES.get(name, ())):
-            doctored = copy.deepcopy(true)
+        for lie in lies_for(check):
             try:
-                doctored = lie(doctored) or doctored
+                found = exposed(check, lie, true, known)
             except NothingToDoctorError as lack:
                 print(f"{name:32}THE LIE CANNOT BE TOLD: {lack}")
                 unproven += 1
                 continue
-            found = sorted(set(check(Evidence(doctored)).breaches) - known)
-            found = [breach for breach in found if all(c["text"] in breach for c in doctored.notes["clue"])]
             print(f"{name:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")
             unproven += not found
     return 1 if unproven else 0

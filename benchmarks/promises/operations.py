@@ -19,9 +19,9 @@ _POLL_S = 0.05
 def refit(api: Api, recorder: Recorder, retired: list[str], remodelled: list[str]) -> None:
     """Retires some switches and gives others a new model. Then applies the fabric from before."""
     before, at = api.get("/v1/fabric"), time.time()
-    flaws = [
-        flaw for fabric in (_changed(before, retired, remodelled), before) if (flaw := _apply(api, fabric))
-    ]
+    changed = _changed(before, retired, remodelled)
+    strands = any(rack["switches"] in ([], *([name] for name in remodelled)) for rack in changed["endpoints"])
+    flaws = list(filter(None, [_apply(api, changed, strands=strands), _apply(api, before, strands=False)]))
     recorder.note(
         "operation", what="fabric", names=retired + remodelled, flaws=flaws, at=at, until=time.time()
     )
@@ -42,9 +42,11 @@ def _changed(fabric: Note, retired: list[str], remodelled: list[str]) -> Note:
     return fabric
 
 
-def _apply(api: Api, fabric: Note) -> str:
-    """Returns what went wrong, if anything did."""
+def _apply(api: Api, fabric: Note, *, strands: bool) -> str:
+    """Returns what went wrong, if anything did. A change that takes a rack's last switch may be refused."""
     put = api.call("PUT", "/v1/fabric", fabric)
+    if strands and put.status == 409 and {r["code"] for r in put.document["reasons"]} == {"no_path"}:
+        return ""
     if put.status >= 300 and not put.doubts:
         return f"it got {put.status} {put.document}"
     while (change := api.get("/v1/fabric/change"))["state"] != "done":

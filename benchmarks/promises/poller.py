@@ -19,7 +19,7 @@ from .traffic import beside
 
 STATUSES_EVERY_S, COPIES_EVERY_S = 0.3, 0.08
 STATUS_KEYS = ("version", "live_version", "metadata_bytes", "drops", "register_losses", "waiting_for")
-STATUS_KEYS += ("entered", "replicated", "delivered")
+STATUS_KEYS += ("entered", "replicated", "delivered", "stale_counts_s")
 AHEAD_BY = 15
 
 
@@ -69,7 +69,8 @@ def polling(api: Api, recorder: Recorder, names: list[str]) -> contextlib.Abstra
 def _poll(cluster_file: Path, folder: Path, names: list[str], stop: Event) -> None:
     with contextlib.suppress(PermissionError):
         os.nice(-AHEAD_BY)
-    poller = Poller(Api(cluster_file), Recorder(folder), names)
+    recorder = Recorder(folder)
+    poller = Poller(Api(cluster_file, recorder), recorder, names)
 
     def repeat(period_s: float, read: Callable[[], object]) -> None:
         while not stop.wait(period_s):

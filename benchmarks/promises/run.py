@@ -17,6 +17,7 @@ from . import backups, traffic
 from .clients import Writer, admit_tenant, trespass, write_entries
 from .cluster import PATIENCE_S, Api, Processes
 from .controller import Controllers
+from .errands import Errands
 from .faults import PHASES, Saboteur
 from .ledger import Ledger, race_deletions
 from .observer import Observer
@@ -66,6 +67,8 @@ class Run:
             list(pool.map(Writer.edit, writers))
         ledger = Ledger(self.api, self.recorder, self._fabric, self.settings.listen, self._rng("ledger"))
         ledger.open()
+        errands = Errands(self.api, self.recorder, self._fabric, self.settings.listen, self._rng("errands"))
+        errands.open()
         if not self._settle(poller):
             raise TimeoutError("the first versions did not go live")
         vxlan = {row["name"]: row["vxlan"] for row in self.api.get("/v1/endpoints")}
@@ -76,7 +79,7 @@ class Run:
             self._jobs(self._watches(observer)),
         ):
             with traffic.sending(streams, flows, self.settings.pps, self.settings.seed, folder):
-                with self._jobs([*self._clients(writers), ledger.work]):
+                with self._jobs([*self._clients(writers), ledger.work, *errands.jobs()]):
                     self._phases()
                 self._settle(poller)
                 time.sleep(3)

@@ -3,7 +3,19 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import arrays, controllers, entries, ledger, levels, packets, requests, restores, timing
+from . import (
+    arrays,
+    controllers,
+    entries,
+    errands,
+    ledger,
+    levels,
+    order,
+    packets,
+    requests,
+    restores,
+    timing,
+)
 from .evidence import Evidence, Finding
 
 Check = Callable[[Evidence], Finding]
@@ -14,8 +26,11 @@ PROMISES: tuple[Check, ...] = (
     requests.keys_apply_once,
     requests.misfits_are_refused,
     requests.versions_go_live,
+    requests.pauses_hold,
     requests.rollouts_end,
     requests.requests_are_answered,
+    requests.errors_are_problems,
+    requests.unknown_keys_are_errors,
     requests.maintenance_lasts,
     requests.drains_end,
     requests.operations_end,
@@ -24,14 +39,17 @@ PROMISES: tuple[Check, ...] = (
     packets.one_version_each,
     packets.live_means_live,
     packets.none_made_up,
+    order.flows_keep_order,
     packets.budget_holds,
     packets.changes_lose_nothing,
     packets.upgrades_lose_nothing,
     packets.drained_may_go_off,
     packets.one_failure_costs_a_second,
     packets.several_failures_cost_a_second,
+    packets.woken_nodes_carry,
     packets.buffering_ends,
     packets.drops_are_counted,
+    packets.drops_have_true_reasons,
     packets.counts_never_fall,
     packets.overestimates_have_a_cause,
     packets.accounts_balance,
@@ -56,6 +74,12 @@ PROMISES: tuple[Check, ...] = (
     ledger.deletions_last,
     controllers.controllers_see_only_a_delay,
     controllers.backups_stay_backups,
+    errands.written_cells_last,
+    errands.pipelines_clear_or_keep,
+    errands.primaries_hear_everything,
+    errands.meters_keep_their_rates,
+    errands.dead_ends_are_counted,
+    errands.errands_lose_nothing,
     restores.backups_restore,
 )
 TARGETS: tuple[Check, ...] = (

@@ -29,9 +29,8 @@ def _crashes(seen: Evidence, name: str, start: float, end: float) -> list[Note]:
     """The failures in this span that took the memory of one of the deployment's hosts."""
     return [
         failure
-        for failure in seen.excuses.failures_around(start, end)
-        if failure["how"] != "pause"
-        and _hosts(seen, name, failure["at"] - excuses.RECALL_S, failure["until"]) & set(failure["names"])
+        for failure in seen.excuses.crashes_around(start, end)
+        if _hosts(seen, name, failure["at"] - excuses.RECALL_S, failure["until"]) & set(failure["names"])
     ]
 
 
@@ -82,7 +81,7 @@ def _never_arrived(seen: Evidence, serials: np.ndarray, before: float) -> int:
 
 
 def registers_read_true(seen: Evidence) -> Finding:
-    """A cell is read as no less than its flow's last packet showed, unless a loss is reported by then.
+    """A cell is read as no less than its flow's last packet showed, unless a crash's loss is reported.
 
     Nor is it more than were sent. Only a failure or a stop excuses a register that has no owner.
     """
@@ -101,7 +100,8 @@ def registers_read_true(seen: Evidence) -> Finding:
                 break
             if len(arrived) and cell < seen.fates.count[arrived[-1]]:
                 since = seen.record.sent["at"][arrived[-1]] - excuses.CRASH_S
-                if register_losses(life, read["ended"] + REBUILT_S) == register_losses(life, since):
+                is_reported = register_losses(life, read["ended"] + REBUILT_S) > register_losses(life, since)
+                if not (is_reported and seen.excuses.crashes_around(since, read["ended"])):
                     shown = f"a packet had shown {seen.fates.count[arrived[-1]]}"
                     breaches.append(
                         f"{life.name}: cell {flow} was {cell} on {read['owner']} at {when}, and {shown}"
@@ -124,13 +124,13 @@ def presets_hold(seen: Evidence) -> Finding:
 def old_writes_survive(seen: Evidence) -> Finding:
     """One failure costs a register its latest writes at most. To report a greater loss does not excuse it.
 
-    Several may cost it all: two nodes that fail together, or two hosts within the time to rebuild a copy.
+    Several may cost it all: two nodes that crash together, or two hosts within the time to rebuild a copy.
+    A node that is paused or cut off keeps its cells, and so is never one of the two.
     """
     setbacks, cases = [], 0
     for life in counted_lives(seen):
-        cases += sum(
-            len(failure["names"]) == 1 for failure in seen.excuses.failures_around(life.live, life.end)
-        )
+        failures = seen.excuses.failures_around(life.live, life.end)
+        cases += sum(len(failure["names"]) == 1 or failure["how"] == "pause" for failure in failures)
         for serial, before, at in register_slips(seen, life):
             failures = seen.excuses.failures_around(before, at)
             if not failures or _are_several(seen, life, before - REBUILT_S, failures):
@@ -141,14 +141,13 @@ def old_writes_survive(seen: Evidence) -> Finding:
 
 
 def _are_several(seen: Evidence, life: Life, since: float, failures: list[Note]) -> bool:
+    crashes = seen.excuses.crashes_around(-np.inf, np.inf)
     for failure in failures:
-        together = (
-            f for f in seen.excuses.failures if f["at"] < failure["until"] and failure["at"] < f["until"]
-        )
+        together = (f for f in crashes if f["at"] < failure["until"] and failure["at"] < f["until"])
         if len({name for other in together for name in other["names"]}) > 1:
             return True
     end = max(failure["until"] for failure in failures)
-    failed = {name for failure in seen.excuses.failures_around(since, end) for name in failure["names"]}
+    failed = {name for failure in seen.excuses.crashes_around(since, end) for name in failure["names"]}
     return len(failed & _hosts(seen, life.name, since, end)) > 1
 
 

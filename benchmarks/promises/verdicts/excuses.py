@@ -11,7 +11,7 @@ from ..machines import CONTROL_MACHINES, NODE_MACHINES
 from ..record import Note, Record
 
 CRASH_S = 1  # The allowance after a failure. Packets sent this long before it are in flight.
-WAKE_S = 1  # The allowance for a node that was only paused to carry traffic again, with or without a leader.
+WAKE_S = 0.3  # A node that was only paused carries traffic after "about 0.2 s", with or without a leader.
 RETURN_S = 10  # The allowance for one that comes back empty. It excuses only flows with no other path.
 SILENCE_S = 2  # So long without an answer, and there is no leader.
 FAIL_OVER_S = 10  # The target for a leader to be back.
@@ -107,6 +107,10 @@ class Excuses:
 
     def failures_around(self, start: float, end: float) -> list[Note]:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
+
+    def crashes_around(self, start: float, end: float) -> list[Note]:
+        """The failures that took a node's memory. A pause or a cut takes none."""
+        return [failure for failure in self.failures_around(start, end) if failure["how"] != "pause"]
 
     def is_stopped(self, start: float, end: float) -> bool:
         """Whether this span meets a planned stop, or the time that the start after it may take."""

@@ -11,8 +11,11 @@ from .evidence import FLIGHT_S, Evidence, Finding, Life
 
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
-BUFFERING_S = 25  # The documents say "about 20 s".
+BUFFERING_S = 21  # The documents say "about 20 s".
 COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their generation has closed.
+HELD_UP_S = 2  # No packet waits longer for the order of its flow.
+_PROGRAMS_REASONS = ("program", "no_such_port", "too_many_passes")
+_NEVER_TRUE = ("too_big", "malformed", "cpu_over_rate", "cpu_unread")  # Of the packets that streams send.
 _OTHER_TOTALS = ("entered", "replicated", "delivered", "register_losses")
 
 
@@ -92,6 +95,27 @@ def upgrades_lose_nothing(seen: Evidence) -> Finding:
     return _none_lost(seen, excuses.RACK_RESTARTED, len(seen.excuses.rack_restarts))
 
 
+def woken_nodes_carry(seen: Evidence) -> Finding:
+    """Once the last failed node has woken, the next second's packets are not held up, even with no leader.
+
+    Those that are lost are blamed by the checks of failures. The delays before the pause are allowed for.
+    """
+    sent_at, late, cases = seen.record.sent["at"], [], 0
+    delays = np.where(seen.fates.copies > 0, seen.fates.arrived - sent_at, 0)
+    for pause in (failure for failure in seen.excuses.failures if failure["how"] == "pause"):
+        start, end = pause["out_until"], pause["out_until"] + 1
+        others = seen.excuses.failures_around(start, end + HELD_UP_S)
+        if any(other["out_until"] > start for other in others) or seen.excuses.is_stopped(
+            start, end + HELD_UP_S
+        ):
+            continue
+        cases += 1
+        before = (pause["at"] - COUNTS_LAG_S < sent_at) & (sent_at + delays < pause["at"])
+        allowed_s = HELD_UP_S + delays[before].max(initial=0)
+        late += np.flatnonzero((start < sent_at) & (sent_at < end) & (delays > allowed_s)).tolist()
+    return Finding(cases, seen.bunches(late, f"were held up for over {HELD_UP_S} s after a return"))
+
+
 def buffering_ends(seen: Evidence) -> Finding:
     """After a node's failure, only time under a leader counts. The cases are those that waited a second."""
     delays = np.where(seen.fates.copies > 0, seen.fates.arrived - seen.record.sent["at"], 0)
@@ -134,11 +158,13 @@ def _must_be_counted(seen: Evidence, life: Life) -> np.ndarray:
 
 
 def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
-    """When they were sent, in order. But a program cannot drop a packet that is buffered before it.
+    """When they were dropped at the latest, in order: a flight after they were sent.
+
+    A flight is as long as those of the packets beside it, and a second at most.
+    But a program cannot drop a packet that is buffered before it.
 
     If a host had failed, and all the packets around it were held up, it set out a second before one arrived.
     So it did if its rack had lost every switch, and the packets around it from that rack were held up.
-    What nodes count while no controller can hear them is timed from the end of that cut.
     """
     sent_at, fates = seen.record.sent["at"], seen.fates
     delivered = np.flatnonzero((seen.record.sent["stream"] == index) & (fates.copies > 0))
@@ -153,9 +179,18 @@ def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
             times[row] = max(at, fates.arrived[np.union1d(beside, following)].min() - excuses.CRASH_S)
     for row in np.flatnonzero(fates.droppable[serials]):
         times[row] = max(times[row], _left_its_rack(seen, index, serials[row]))
-    for cut in seen.excuses.out_of_reach():
-        times[(cut["at"] - excuses.CRASH_S < times) & (times < cut["until"])] = cut["until"]
-    return np.sort(times)
+    flights = np.pad(fates.arrived[delivered] - delivered_sent_at, 1)
+    places = np.searchsorted(delivered, serials)
+    flights = np.maximum(flights[places], flights[places + 1]).clip(max=excuses.CRASH_S)
+    return np.sort(times + np.where(times > sent_at[serials], excuses.CRASH_S, flights))
+
+
+def _is_behind_by(seen: Evidence, row: Note, dropped_at: float) -> float:
+    """For a reading that lacks a drop. If it says that it is stale, a cut's drops are timed from its end."""
+    for cut in seen.excuses.out_of_reach() if row.get("stale_counts_s") else ():
+        if cut["at"] - excuses.CRASH_S < dropped_at < cut["until"]:
+            dropped_at = cut["until"]
+    return row["asked"] - dropped_at
 
 
 def _left_its_rack(seen: Evidence, index: int, serial: int) -> float:
@@ -191,7 +226,8 @@ def drops_are_counted(seen: Evidence) -> Finding:
         least = len(due)
         if life.was_deleted:
             missing = missing[seen.record.sent["at"][missing] < last["ended"]]
-            least = (_set_out(seen, life.stream, due) < last["asked"] - COUNTS_LAG_S - excuses.CRASH_S).sum()
+            lags_s = (_is_behind_by(seen, last, at) for at in _set_out(seen, life.stream, due))
+            least = sum(lag_s > COUNTS_LAG_S for lag_s in lags_s)
         by_program = drops["program"] + drops["no_such_port"]
         if drops.total() < least or drops.total() - drops["switch_failure"] > len(missing):
             counted = f"{drops.total()} counted by {seen.record.when(last['ended'])}: {dict(drops)}"
@@ -200,6 +236,39 @@ def drops_are_counted(seen: Evidence) -> Finding:
             breaches.append(f"{life.name}: {by_program} are put down to the program, which drops fewer")
         cases, totals = cases + len(missing), totals + drops
     return Finding(cases, breaches, f"counted {dict(totals)}")
+
+
+def drops_have_true_reasons(seen: Evidence) -> Finding:
+    """At each reading, no reason has more than the missing packets of which it can be true.
+
+    All but the program's own need a failure or a stop. With neither, what it drops is put down to it.
+    """
+    breaches, cases, sent_at = [], 0, seen.record.sent["at"]
+    for life in (life for life in seen.lives if life.readings):
+        missing = _may_be_counted(seen, life)
+        is_troubled = np.array(
+            [seen.excuses.may_lose_between(at, at + FLIGHT_S) for at in sent_at[missing]], bool
+        )
+        is_troubled |= ~seen.served[missing]
+        troubled_at, droppable_at = (
+            sent_at[missing[is_troubled]],
+            sent_at[missing[seen.fates.droppable[missing]]],
+        )
+        for row in life.readings:
+            drops = Counter(row["drops"])
+            by_program = sum(drops[reason] for reason in _PROGRAMS_REASONS)
+            by_trouble = drops.total() - by_program - drops["switch_failure"]
+            most = [np.searchsorted(times, row["ended"]) for times in (droppable_at, troubled_at)]
+            if by_program > most[0] or by_trouble > most[1] or any(drops[reason] for reason in _NEVER_TRUE):
+                could = f"its program could drop {most[0]}, and failures {most[1]}"
+                breaches.append(f"{life.name}: {dict(drops)} at {seen.record.when(row['ended'])}; {could}")
+                break
+        else:
+            least = (seen.fates.droppable[missing] & ~is_troubled).sum()
+            if not life.was_deleted and life.since == -np.inf and by_program < least:
+                breaches.append(f"{life.name}: its program dropped {least}, and it ended with {dict(drops)}")
+        cases += sum(life.readings[-1]["drops"].values())
+    return Finding(cases, breaches)
 
 
 def counts_never_fall(seen: Evidence) -> Finding:
@@ -268,19 +337,24 @@ def accounts_balance(seen: Evidence) -> Finding:
 
 
 def counts_keep_up(seen: Evidence) -> Finding:
-    """One more second is allowed, for the packet to reach the place where it is dropped."""
-    breaches = []
+    """A reading may be later only for nodes that no controller can hear, and only if it says so."""
+    breaches, owned_up_s = [], []
     for life in seen.lives:
         due, behind = _set_out(seen, life.stream, _must_be_counted(seen, life)), []
         for row in life.readings:
             counted = sum(row["drops"].values())
-            if counted < len(due) and row["asked"] - due[counted] > COUNTS_LAG_S + excuses.CRASH_S:
-                behind.append((row["asked"] - due[counted], row["asked"]))
+            if counted >= len(due) or (lag_s := row["asked"] - due[counted]) <= COUNTS_LAG_S:
+                continue
+            if _is_behind_by(seen, row, due[counted]) > COUNTS_LAG_S:
+                behind.append((lag_s, row["asked"]))
+            else:
+                owned_up_s.append(lag_s)
         if behind:
             lag_s, at = max(behind)
             first = f"{len(behind)} readings were behind, from {seen.record.when(behind[0][1])}"
             breaches.append(f"{life.name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
-    return Finding(len(seen.readings), breaches)
+    remark = f"{len(owned_up_s)} more were behind in a cut and said so, by {max(owned_up_s, default=0):.1f} s"
+    return Finding(len(seen.readings), breaches, remark if owned_up_s else "")
 
 
 def counts_never_run_ahead(seen: Evidence) -> Finding:
@@ -346,9 +420,9 @@ def counted_lives(seen: Evidence) -> list[Life]:
 
 
 def registers_keep_count(seen: Evidence) -> Finding:
-    """With no node failed, a flow's packets count 1, 2, 3 in the order in which they were sent."""
+    """A flow's packets count 1, 2, 3 in the order in which they were sent. Only a crash excuses a slip."""
     slips = [slip for life in counted_lives(seen) for slip in register_slips(seen, life)]
-    calm = [serial for serial, start, end in slips if not seen.excuses.failures_around(start, end)]
+    calm = [serial for serial, start, end in slips if not seen.excuses.crashes_around(start, end)]
     cases = sum(len(seen.sent_between(life.stream, life.live, life.end)) for life in counted_lives(seen))
     return Finding(cases, seen.bunches(calm, "broke their flow's count"))
 
@@ -391,7 +465,11 @@ def lost_writes_are_reported(seen: Evidence) -> Finding:
             if serial not in repeats or not failures or life.end < at + BUFFERING_S:
                 continue
             start, end = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
-            reported = register_losses(life, end) > register_losses(life, start)
+            reported = register_losses(life, end) > register_losses(life, start) and any(
+                (event["what"], event["deployment"]) == ("register_writes_lost", life.name)
+                and start < event["at_s"] < end
+                for event in seen.record.notes["event"]
+            )
             if not reported and not _only_overtaken(seen, life, serial, start - excuses.CRASH_S, end):
                 silent.append(serial)
             cases += 1

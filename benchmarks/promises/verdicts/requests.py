@@ -1,6 +1,7 @@
 """Promises about requests and their answers."""
 
 from bisect import bisect
+from collections import Counter
 
 from ..cluster import NO_ANSWER
 from ..record import Note
@@ -84,6 +85,53 @@ def versions_go_live(seen: Evidence) -> Finding:
         f"{name} ended as {row}" for name, row in last.items() if row["live_version"] != row["version"]
     ]
     return Finding(len(seen.readings), breaches)
+
+
+def pauses_hold(seen: Evidence) -> Finding:
+    """No version that was submitted under a pause is said to be live before that ends, even an equal one."""
+    breaches, cases = [], 0
+    for life in seen.lives:
+        for start, end in seen.holds(life.name):
+            latest = sum(version["began"] < start for version in life.versions)
+            shown = [r["live_version"] or 0 for r in life.readings if start < r["asked"] and r["ended"] < end]
+            cases += len(shown)
+            if max(shown, default=0) > latest:
+                when = seen.record.when(start)
+                breaches.append(
+                    f"{life.name}: paused at {when} with version {latest}, and {max(shown)} was live"
+                )
+    held_at = None
+    for step in seen.record.notes["ledger"]:
+        if step["action"] in ("pause", "resume"):
+            held_at = step["read"]["version"] if step["action"] == "pause" else None
+        if held_at and (step["live_version"] or 0) > held_at:
+            when = seen.record.when(step["ended"])
+            breaches.append(
+                f"the ledger: paused with version {held_at}, and {step['live_version']} at {when}"
+            )
+            held_at = None
+    return Finding(cases, breaches)
+
+
+def errors_are_problems(seen: Evidence) -> Finding:
+    """Every error that any client got over HTTP, even one that it went on to retry."""
+    errors = seen.record.notes["error"]
+    breaches = [
+        f"{error['path']} got a bare {error['status']} in {error['type']} at {seen.record.when(error['at'])}"
+        for error in errors
+        if not error["is_problem"] or "application/problem+json" not in (error["type"] or "")
+    ]
+    return Finding(len(errors), breaches, str(dict(Counter(error["status"] for error in errors))))
+
+
+def unknown_keys_are_errors(seen: Evidence) -> Finding:
+    attempts = seen.record.notes["unknown_key"]
+    breaches = [
+        f"a stray key in {attempt['level']} got {attempt['status']} at {seen.record.when(attempt['ended'])}"
+        for attempt in attempts
+        if attempt["status"] not in (400, 422)
+    ]
+    return Finding(len(attempts), breaches)
 
 
 def rollouts_end(seen: Evidence) -> Finding:

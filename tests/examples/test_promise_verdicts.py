@@ -1,0 +1,112 @@
+"""The check's verdicts pass a made-up record of a faultless cluster, and find each lie planted in it."""
+
+import contextlib
+import itertools
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from benchmarks.promises import doctor, errands
+from benchmarks.promises.probes import TALLY
+from benchmarks.promises.record import RECEIVED, SENT, Record
+from benchmarks.promises.verdicts import PROMISES
+from benchmarks.promises.verdicts.evidence import Evidence
+
+NAMES = (TALLY, "probe.pulse", "probe.scratch")
+TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, END_S, FLIGHT_S = 10, 70, 80, 0.01
+# Each check, and how many of its lies need no fault and no deletion in the record.
+LIES_TOLD = {
+    "flows_keep_order": 3,
+    "woken_nodes_carry": 1,
+    "buffering_ends": 2,
+    "pauses_hold": 1,
+    "errors_are_problems": 1,
+    "unknown_keys_are_errors": 1,
+    "drops_have_true_reasons": 3,
+    "counts_keep_up": 5,
+    "registers_keep_count": 2,
+    "lost_writes_are_reported": 2,
+    "old_writes_survive": 2,
+    "registers_read_true": 4,
+    "written_cells_last": 1,
+    "pipelines_clear_or_keep": 5,
+    "primaries_hear_everything": 2,
+    "meters_keep_their_rates": 2,
+    "dead_ends_are_counted": 2,
+    "errands_lose_nothing": 1,
+}
+
+
+def instant(at):
+    return dict.fromkeys(("began", "asked", "ended"), at)
+
+
+def describe(name):
+    """Its first flow is counted and delivered, and its program drops the second."""
+    flows = [{"outcome": 1, "ends": ["rack0", "rack1"]}, {"outcome": 0, "ends": ["rack0", None]}]
+    return {"name": name, "fan_out": 1, "counted": True, "copies": 2, "versions": {"v": flows}}
+
+
+def packets():
+    ticks = np.arange(TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, 0.1)
+    sent = np.array([(at, *flow) for at in ticks for flow in ((0, 0), (0, 1), (1, 0))], SENT)
+    delivered = np.flatnonzero(sent["flow"] == 0)
+    return sent, np.array([(sent["at"][n] + FLIGHT_S, n, 1, n // 3 + 1) for n in delivered], RECEIVED)
+
+
+def add_errands(notes):
+    """Returns what they have the cluster count."""
+    serials = itertools.count(1)
+
+    def send(at, errand, key=0, *, arrives=True, **shown):
+        packet = {"serial": next(serials), "errand": errand, "key": key}
+        notes["errand"].append(packet | {"at": at})
+        notes["errand_arrival"] += [packet | shown | {"at": at + FLIGHT_S}] * arrives
+        return packet["serial"]
+
+    for tick in range(600):
+        send(TRAFFIC_FROM_S + tick / (4 * errands.METER_PPS), errands.METER, colour=2 if tick % 4 else 0)
+    send(20, errands.PACKET_IN)
+    notes["errand_digest"].append({"serial": send(20, errands.DIGEST)})
+    send(20, errands.LOOP, errands.MAX_PASSES, passes=errands.MAX_PASSES)
+    send(20, errands.LOOP, errands.MAX_PASSES + 1, arrives=False)
+    send(20, errands.NOWHERE, arrives=False)
+    notes["errand_session"].append({"name": errands.METERED, "at": 0, "until": END_S})
+    reads = [send(21, errands.READ, key, cell=7 * (key == 0), row=0) for key in errands.KEYS]
+    step = {"action": "cell", "key": 0, "value": 7, "code": "OK", "began": 20, "ended": 20, "serials": reads}
+    read = {"cells": [7, 0, 0], "rows": [0, 0, 0], "packets": 3}
+    notes["steering"].append(step | {"asked": 22, "read_by": 22, "read": read})
+    return {"too_many_passes": 1, "no_such_port": 1}
+
+
+def faultless_record():
+    notes, (sent, received) = defaultdict(list), packets()
+    racks = [{"name": f"rack{n}", "switches": ["s0", "s1"]} for n in (0, 1)]
+    fabric = {"switches": [{"name": "s0"}, {"name": "s1"}], "links": [], "endpoints": racks}
+    notes["setup"].append({"at": 0, "fabric": fabric, "streams": list(map(describe, NAMES))})
+    for name, version in itertools.product(NAMES, (1, 2)):
+        edit = {"name": name, "action": "edit", "file": "v", "status": 200, "answer": {"version": version}}
+        notes["write"].append(edit | instant(version))
+    dead_ends = add_errands(notes)
+    for at in range(3, END_S):
+        row = {"version": 2, "live_version": 2, "register_losses": 0}
+        rows = {name: row | {"drops": {}} for name in NAMES} | {errands.METERED: {"drops": dead_ends}}
+        rows[TALLY]["drops"] = {"program": int((sent["at"][sent["flow"] == 1] < at - 1).sum())}
+        notes["statuses"].append({"rows": rows, **instant(at)})
+    cells = {"0": int(received["count"].max())}
+    notes["register"].append({"name": TALLY, "owner": "s0", "cells": cells, **instant(TRAFFIC_UNTIL_S + 1)})
+    problem = {"status": 404, "type": "application/problem+json", "is_problem": True}
+    notes["error"].append({"path": "/", "at": 5, **problem})
+    notes["unknown_key"].append({"level": "top", "status": 422, **instant(5)})
+    return Record(notes, sent, received)
+
+
+@pytest.mark.parametrize("name", LIES_TOLD)
+def test_a_verdict_passes_the_truth_and_finds_each_lie(name):
+    check, record, found = next(c for c in PROMISES if c.__name__ == name), faultless_record(), []
+    assert check(Evidence(record)).breaches == []
+    for lie in doctor.lies_for(check):
+        with contextlib.suppress(doctor.NothingToDoctorError):
+            found.append(bool(doctor.exposed(check, lie, record, set())))
+    assert found == [True] * LIES_TOLD[name]
