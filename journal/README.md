@@ -114,6 +114,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
+- [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -130,6 +131,7 @@ Some of these name a part that is still open.
 - [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
 - [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
 - [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
+- [A buffered packet-out entered another program with the old one's header](bug-a-buffered-packet-out-met-another-program.md)
 - [A change of model was accepted, and never ended](bug-a-change-of-model-never-ended.md)
 - [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
 - [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)

@@ -3,8 +3,9 @@
 import pytest
 
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_full_links import fabric
-from tests.rollout.test_partitions import idle
+from tests.rollout.test_partitions import first_switch, idle
 
 
 def send(cluster: Scenario, seconds: float) -> None:
@@ -60,3 +61,26 @@ def test_a_pause_of_the_only_spine_reorders_no_flow(pause_s):
     send(cluster, 3)
     idle(cluster, 5)
     assert is_in_order(cluster, first)
+
+
+def leaf_cut_from_the_only_spine(*, cut_s: float) -> bool:
+    """The other leaf has the same first segment. Says whether the flow has stayed in order."""
+    cluster = Scenario(fabric("wa9 wc9 as9 cs9 sb9 sd9 be9 de9", "abcd", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "xY", blocks=8, pps=1)
+    first = len(cluster.promises.packets)
+    cluster.wiring.long_silent.update(cluster.fabric.switches)
+    cut_links(cluster, first_switch(cluster.leader.state.current("a"), "w"), "s")
+    send(cluster, cut_s)
+    cluster.wiring.cut.clear()
+    send(cluster, 3)
+    idle(cluster, 8)
+    return is_in_order(cluster, first)
+
+
+def test_later_packets_do_not_go_round_those_that_wait_for_a_hold_down_to_end():
+    assert leaf_cut_from_the_only_spine(cut_s=1.4)
+
+
+@pytest.mark.xfail(reason="Ports do not wait for a link that is taken for dead.")
+def test_nor_those_whose_link_was_taken_for_dead():
+    assert leaf_cut_from_the_only_spine(cut_s=2.5)

@@ -92,6 +92,8 @@ class NodeRoutes:
     allowances: Mapping[int, tuple[float, float, float]] = field(default_factory=dict)
     resumers: frozenset[str] = frozenset()
     """The switches that send buffered packets on. Ports wait for those, so as not to overtake them."""
+    awaited_resumes: frozenset[int] = frozenset()
+    """This switch's `Resume` entries that have no route yet, and that ports wait for all the same."""
     invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()

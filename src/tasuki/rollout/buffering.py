@@ -13,6 +13,7 @@ and the leader keeps *sweeping* its packets, to count them in time, until those 
 Nothing else makes packets expire, so they outlast any time with no leader.
 """
 
+import dataclasses
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -218,6 +219,7 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     """Say whether a release may go on with packets that another has begun.
 
     Another build may take only those that no segment has run on yet, or that all have, if their port stays.
+    A controller's packets carry a header of the program that they were made for.
     """
     if begun.build == release.build:
         return True
@@ -228,9 +230,11 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     if is_a_packet_out and not fit_packet_outs(begun.build.packet_out_bits, release.build.packet_out_bits):
         return False
     number = goal.in_port if isinstance(goal, Run) else goal.port
-    return any(
-        port.port == number and port in release.chain.service.ports for port in begun.chain.service.ports
-    )
+    is_for_another_program = isinstance(goal, Run) and begun.build.source != release.build.source
+    for port in begun.chain.service.ports:
+        if port.port == number and port in release.chain.service.ports:
+            return not (port.is_cpu and is_for_another_program)
+    return False
 
 
 def _is_new(goal: Run) -> bool:
@@ -260,10 +264,18 @@ def find_waits(
             if is_any_returning and isinstance(routing.entries[wait.node][wait.entry].action, Run):
                 waits.append(wait)
         elif outlook.has_route_soon(wait):
-            waits.append(wait)
+            is_brief = _resumes_on_a_switch(situation, routing, wait) and outlook.has_route_after_hold_down(
+                wait
+            )
+            waits.append(dataclasses.replace(wait, holds_ports=is_brief))
         elif outlook.has_route_if_silent_wake(wait):
             silent_waits.append(wait)
     return tuple(waits), tuple(silent_waits)
+
+
+def _resumes_on_a_switch(situation: Situation, routing: Routing, wait: Wait) -> bool:
+    is_resume = isinstance(routing.entries[wait.node][wait.entry].action, Resume)
+    return is_resume and wait.node in situation.fabric.switches
 
 
 def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[PickUp]) -> Iterator[Wait]:
@@ -384,6 +396,9 @@ class _Outlook:
 
     def has_route_now(self, wait: Wait) -> bool:
         return self._has_route(wait, frozenset(), self._outage.links)
+
+    def has_route_after_hold_down(self, wait: Wait) -> bool:
+        return self._has_route(wait, frozenset(), self._dead_links)
 
     def has_route_soon(self, wait: Wait) -> bool:
         # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.

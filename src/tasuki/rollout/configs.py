@@ -195,6 +195,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
         copiers=generation.routing.copiers,
         resumers=_resumers(fabric, generation) if ports else frozenset(),
+        awaited_resumes=frozenset(wait.entry for wait in waits if wait.node == node and wait.holds_ports),
         allowances={
             index: _allowance(chain, generation.routing.routes, index, node)
             for index in bindings
@@ -238,8 +239,11 @@ def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[st
 
 
 def _resumers(fabric: Fabric, generation: Generation) -> frozenset[str]:
-    """Return the switches where a generation has a route for packets that an earlier one has buffered."""
-    resumers = set()
+    """Return the switches where a generation has a route for packets that an earlier one has buffered.
+
+    So are those where the next will have one in a moment. Later packets would pass them meanwhile.
+    """
+    resumers = {wait.node for wait in generation.waits if wait.holds_ports}
     for switch in generation.routing.entries.keys() & fabric.switches.keys():
         for entry in generation.routing.entries[switch]:
             if isinstance(entry.action, Resume) and entry.groups.get(0):

@@ -241,12 +241,16 @@ class Stage(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class Wait:
-    """A next-hop group with no hops that buffers its packets, and what is to happen to them next."""
+    """A next-hop group with no hops that buffers its packets, and what is to happen to them next.
+
+    If it `holds_ports`, it is a switch's `Resume` whose packets lack only a link that is in hold-down.
+    """
 
     node: str
     entry: int
     group: int
     goal: Run | Deliver
+    holds_ports: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -277,8 +277,14 @@ class Closing:
         may_wait = self.resume_wait_ticks.get(vertex, 0) > 0 and vertex.has_input
         if may_wait and (generation.routes.resumers - generation.resumed or self._may_pass_a_queue(vertex)):
             return True
-        self.resume_wait_ticks.pop(vertex, None)
+        if self.resume_wait_ticks.pop(vertex, None) is not None:
+            self.changed |= bool(self._traffic.buffer.places())
         return False
+
+    def in_line_at_an_entrance(self) -> set[tuple[Vertex, int]]:
+        """The places whose packets a later `Ingress` will take once its wait is over. They need no leader."""
+        places = self._traffic.buffer.places() if self.resume_wait_ticks else ()
+        return {place for place in places if self._traffic.entrance_for(place) in self.resume_wait_ticks}
 
     def _has_earlier_packets(self, entrance: Vertex) -> bool:
         is_buffering = any(place.vertex.vni == entrance.vni for place in self._traffic.buffer.places())

@@ -489,7 +489,8 @@ class NodeMachine:
 
     def progress(self) -> dict[int, Progress]:
         self._closing.account()
-        return {number: generation.progress() for number, generation in self._generations.items()}
+        in_line = self._closing.in_line_at_an_entrance()
+        return {number: generation.progress(in_line) for number, generation in self._generations.items()}
 
     def probed(self) -> dict[str, bool]:
         return dict(self._probes.outcomes)

@@ -2,7 +2,7 @@
 
 import enum
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,
@@ -290,7 +290,9 @@ class Generation:
             return Phase.SUPERSEDED if self.vertices else Phase.CLOSED
         return Phase.AWAKE
 
-    def progress(self) -> Progress:
+    def progress(self, in_line: Container[tuple[Vertex, int]] = ()) -> Progress:
+        """The places `in_line` are not reported."""
+        stuck = (place for place in self.buffered if (self.vertices[place[0]], place[1]) not in in_line)
         return Progress(
             self.phase,
             frozenset(self.cut),
@@ -298,7 +300,7 @@ class Generation:
             frozenset(self.took_over),
             frozenset(each.id for vertex in self.vertices if vertex.lacks_cells for each in vertex.registers),
             dict(self.admitted),
-            frozenset(place for place in self.buffered if not self._is_moving(*place)),
+            frozenset(place for place in stuck if not self._is_moving(*place)),
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
             confirmed=frozenset(self.confirmed),
@@ -325,9 +327,16 @@ class Generation:
 
     @property
     def is_resuming(self) -> bool:
-        """Whether any `Resume` here has a route, and may yet send packets along it."""
-        resumes = (vertex for vertex in self.vertices if isinstance(vertex.entry.action, Resume))
-        return any(vertex.entry.groups.get(0) and not vertex.closed for vertex in resumes)
+        """Whether any `Resume` here may yet send packets along its route, or has some that ports await."""
+        for vertex in self.vertices:
+            if not isinstance(vertex.entry.action, Resume):
+                continue
+            if vertex.entry.groups.get(0) and not vertex.closed:
+                return True
+            is_awaited = vertex.index in self.routes.awaited_resumes
+            if is_awaited and (not vertex.closed or (vertex.index, 0) in self.buffered):
+                return True
+        return False
 
     def _is_moving(self, index: int, group: int) -> bool:
         """Whether buffered packets have a hop, and only wait their turn. Those need no leader."""
