@@ -1,11 +1,15 @@
 """Packets that have waited on a switch are not passed by later ones of their flow."""
 
+from dataclasses import replace
+
 import pytest
 
+from tasuki.fabric import Endpoint, Link, Switch
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import first_switch, idle
+from tests.simulator.tenants import MODEL
 
 
 def send(cluster: Scenario, seconds: float) -> None:
@@ -65,11 +69,15 @@ def test_a_pause_of_the_only_spine_reorders_no_flow(pause_s):
 
 def leaf_cut_from_the_only_spine(*, cut_s: float) -> bool:
     """The other leaf has the same first segment. Says whether the flow has stayed in order."""
-    cluster = Scenario(fabric("wa9 wc9 as9 cs9 sb9 sd9 be9 de9", "abcd", from_rack="w", to_rack="e"))
+    switches = {name: Switch(name, MODEL, "all") for name in "abcd"}
+    switches["s"] = Switch("s", replace(MODEL, name="plain", stages=0), "all")
+    racks = {"east": Endpoint("east", ("a", "c")), "west": Endpoint("west", ("b", "d"))}
+    links = tuple(Link(leaf, "s", 1000) for leaf in "abcd")
+    cluster = Scenario(replace(small_clos(), switches=switches, links=links, endpoints=racks))
     cluster.deploy("a", "xY", blocks=8, pps=1)
     first = len(cluster.promises.packets)
     cluster.wiring.long_silent.update(cluster.fabric.switches)
-    cut_links(cluster, first_switch(cluster.leader.state.current("a"), "w"), "s")
+    cut_links(cluster, first_switch(cluster.leader.state.current("a"), "east"), "s")
     send(cluster, cut_s)
     cluster.wiring.cut.clear()
     send(cluster, 3)
