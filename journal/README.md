@@ -131,7 +131,6 @@ Some of these name a part that is still open.
 - [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
 - [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
 - [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
-- [A buffered packet-out entered another program with the old one's header](bug-a-buffered-packet-out-met-another-program.md)
 - [A change of model was accepted, and never ended](bug-a-change-of-model-never-ended.md)
 - [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
 - [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)

@@ -13,3 +13,6 @@ starts from zero after all: the run fails with "flows waited for the cells, and 
 **Where it still asks too much.** It sees every switch's cells, and the leader does not. If a new owner is cut off before its hand-over has arrived, the old one still has the
 latest cells, and the check finds a path. The leader cannot tell that from a new owner that has got them and written, and waits. Seed 5100358 showed this in one of 500
 runs. To go back to the old owner on a guess would lose writes.
+
+It also compares only the epochs of cells. In seed 5300190 a standby was paused, its owner was cut off a second later, and the standby woke first. The check finds a path
+through it, while the leader waits for the owner, which ran for that second alone. Three of about 1,350 seeds failed in these two ways. The check was not loosened for them.

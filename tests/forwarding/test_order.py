@@ -4,8 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.fabric import Port
-from tasuki.fabric.service import NO_VNI
 from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
@@ -308,23 +306,6 @@ def test_deliveries_whose_waits_end_together_keep_their_order():
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 90)
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
-
-
-def test_a_controllers_buffered_packets_do_not_enter_another_version_by_themselves():
-    def with_cpu_port(generation):
-        routes = stateless(generation)
-        west = replace(routes["west"], ports=(Port(1, "west", NO_VNI),), version=generation)
-        return routes | {"west": west}
-
-    scene, second = Scene(with_cpu_port(1)), with_cpu_port(2)
-    for switch in "ac":
-        scene.cut("west", switch)
-    assert scene.nodes["west"].enter_by_cpu_port("tenant", [frame(0, 0)])
-    scene.prepare(second)
-    scene.commit("west", "tenant", (1, 2))
-    ticks(scene, 4)
-    assert not scene.delivered
-    assert scene.progress(1)["west"].buffered
 
 
 @pytest.mark.xfail(reason="An owner does not wait for packets that a flip has left on a switch.", strict=True)

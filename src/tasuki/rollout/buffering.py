@@ -219,7 +219,6 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     """Say whether a release may go on with packets that another has begun.
 
     Another build may take only those that no segment has run on yet, or that all have, if their port stays.
-    A controller's packets carry a header of the program that they were made for.
     """
     if begun.build == release.build:
         return True
@@ -230,11 +229,9 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     if is_a_packet_out and not fit_packet_outs(begun.build.packet_out_bits, release.build.packet_out_bits):
         return False
     number = goal.in_port if isinstance(goal, Run) else goal.port
-    is_for_another_program = isinstance(goal, Run) and begun.build.source != release.build.source
-    for port in begun.chain.service.ports:
-        if port.port == number and port in release.chain.service.ports:
-            return not (port.is_cpu and is_for_another_program)
-    return False
+    return any(
+        port.port == number and port in release.chain.service.ports for port in begun.chain.service.ports
+    )
 
 
 def _is_new(goal: Run) -> bool:

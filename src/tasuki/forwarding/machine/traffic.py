@@ -358,8 +358,6 @@ class Traffic:
             return False
         entrance = self._entrances.get(_entrance_key(vertex, ingress), vertex)
         deployment = vertex.generation.routes.deployment
-        if vertex.vni is None and entrance.generation.routes.version != vertex.generation.routes.version:
-            return False  # Only the leader knows whether a controller's header still fits.
         if entrance.has_no_way_on and self.buffer.places_of(entrance):
             return False
         return entrance.has_input and entrance.generation.routes.deployment == deployment
