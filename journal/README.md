@@ -96,6 +96,7 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 - [Changing the fabric while it carries traffic](changing-the-fabric.md)
 - [A rolling upgrade](a-rolling-upgrade.md)
 - [Rotating secrets without an outage](rotating-secrets.md)
+- [Killing each operation at every step](killing-each-operation.md)
 - [A deployment as one P4Runtime switch](one-big-switch.md)
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)
