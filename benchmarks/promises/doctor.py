@@ -586,6 +586,12 @@ def _count_late(lag_s: float, *, is_cut_off: bool, says_so: bool) -> Lie:
     return lie
 
 
+def _count_too_few_entering(record: Record) -> None:
+    """A switch has failed, but the books are further out than its losses can explain."""
+    _fail(record, "switch", _switches(record)[:1], 0)
+    _pulse(record)["entered"] -= 1 + _pulse(record)["drops"].get("switch_failure", 0)
+
+
 def _report_a_loss_with_no_event(record: Record) -> None:
     _repeat_count(1)(record)
     _pulse(record)["register_losses"] = 1
@@ -658,6 +664,9 @@ def _steer(action: str, **read: object) -> Lie:
 LIES: dict[str, Lie] = {
     "flows_keep_order": _overtake("control", "stop", -3, -1),
     "woken_nodes_carry": _hold_up_after_a_return,
+    "changes_are_audited": lambda r: _first(r, "event", what="acknowledged", deployment=TALLY).update(
+        author=None
+    ),
     "pauses_hold": _go_live_under_a_pause,
     "errors_are_problems": lambda r: _first(r, "error").update(is_problem=False),
     "unknown_keys_are_errors": lambda r: _first(r, "unknown_key").update(status=200),
@@ -765,7 +774,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     "writes_last": [lambda r: _first(r, "entries", name=CONTROLLED).update(are_the_last_written=False)],
     "rollouts_end": [_stall_under_a_lasting_fault],
     "overestimates_have_a_cause": [_blame_failures_for_too_much],
-    "accounts_balance": [lambda r: _pulse(r).update(delivered=10**9)],
+    "accounts_balance": [lambda r: _pulse(r).update(delivered=10**9), _count_too_few_entering],
     "registers_read_true": [
         _misread("register", cells={"0": 10**9}),
         _misread("register", owner=None, cells={}),

@@ -21,6 +21,8 @@ LIES_TOLD = {
     "woken_nodes_carry": 1,
     "buffering_ends": 2,
     "pauses_hold": 1,
+    "changes_are_audited": 1,
+    "accounts_balance": 3,
     "errors_are_problems": 1,
     "unknown_keys_are_errors": 1,
     "drops_have_true_reasons": 3,
@@ -88,11 +90,16 @@ def faultless_record():
     for name, version in itertools.product(NAMES, (1, 2)):
         edit = {"name": name, "action": "edit", "file": "v", "status": 200, "answer": {"version": version}}
         notes["write"].append(edit | instant(version))
+        event = {"what": "acknowledged", "deployment": name, "version": version, "author": "operator"}
+        notes["event"].append(event | {"at_s": version})
     dead_ends = add_errands(notes)
     for at in range(3, END_S):
         row = {"version": 2, "live_version": 2, "register_losses": 0}
         rows = {name: row | {"drops": {}} for name in NAMES} | {errands.METERED: {"drops": dead_ends}}
         rows[TALLY]["drops"] = {"program": int((sent["at"][sent["flow"] == 1] < at - 1).sum())}
+        for index, name in enumerate(NAMES):
+            entered, dropped = ((sent["stream"] == index) & (sent["at"] < at - 1)).sum(), rows[name]["drops"]
+            rows[name] |= {"entered": entered, "replicated": 0, "delivered": entered - sum(dropped.values())}
         notes["statuses"].append({"rows": rows, **instant(at)})
     cells = {"0": int(received["count"].max())}
     notes["register"].append({"name": TALLY, "owner": "s0", "cells": cells, **instant(TRAFFIC_UNTIL_S + 1)})

@@ -31,6 +31,7 @@ PROMISES: tuple[Check, ...] = (
     requests.requests_are_answered,
     requests.errors_are_problems,
     requests.unknown_keys_are_errors,
+    requests.changes_are_audited,
     requests.maintenance_lasts,
     requests.drains_end,
     requests.operations_end,

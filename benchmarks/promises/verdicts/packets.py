@@ -318,7 +318,7 @@ def overestimates_have_a_cause(seen: Evidence) -> Finding:
 def accounts_balance(seen: Evidence) -> Finding:
     """At rest, what entered and was copied is what was delivered and dropped, and what was delivered arrived.
 
-    After a failure the drops may be more, and `delivered` may lack what a dead rack had not reported.
+    After a failure `switch_failure` may be more, and `delivered` may lack what a dead rack had not reported.
     """
     breaches, lives = [], [life for life in seen.lives if life.readings and not life.was_deleted]
     for life in lives:
@@ -327,7 +327,7 @@ def accounts_balance(seen: Evidence) -> Finding:
         surplus = row["delivered"] + sum(row["drops"].values()) - row["entered"] - row["replicated"]
         is_exact = not seen.excuses.failures and life.since == -np.inf
         if (
-            surplus < 0
+            not 0 <= surplus <= row["drops"].get("switch_failure", 0)
             or row["delivered"] > arrived
             or (is_exact and (surplus or row["delivered"] < arrived))
         ):

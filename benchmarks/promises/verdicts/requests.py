@@ -134,6 +134,16 @@ def unknown_keys_are_errors(seen: Evidence) -> Finding:
     return Finding(len(attempts), breaches)
 
 
+def changes_are_audited(seen: Evidence) -> Finding:
+    """Each acknowledged version has an event that names its author, whatever became of the leader."""
+    events = (e for e in seen.record.notes["event"] if e["what"] == "acknowledged" and e["author"])
+    audited = Counter((event["deployment"], event["version"]) for event in events)
+    made = Counter((life.name, each["answer"]["version"]) for life in seen.lives for each in life.versions)
+    return Finding(
+        made.total(), [f"no event tells who made version {n} of {name}" for name, n in made - audited]
+    )
+
+
 def rollouts_end(seen: Evidence) -> Finding:
     """Each version is live within a minute, not counting time under a hold or a fault that passes."""
     breaches, waits_s = [], []
