@@ -16,3 +16,7 @@ it takes to notice a cut, and a leader that overrules the two.
 
 **Cost.** If a holder and a relay have both failed, the register's packets are buffered until one returns or a leader has laid new routes.
 They used to go on at once.
+
+**Checked.** Two runs of the promise check on several machines, at 75cdd30, had 13 cuts between machines, and `registers_keep_count` and `registers_read_true` held. In one cut the leader still heard
+an owner that the other machines could not reach. Its deployment lost 581 packets in 6 s, which the check calls packets with a path left. That looks like
+[the wait for a standby that is behind](bug-a-stale-standby-stood-in.md), but was not traced. Three other deployments lost 451 such packets in two other cuts, also untraced.
