@@ -14,3 +14,5 @@ earlier ones are dropped once a later one serves. The segments keep their ids, s
 `tests/p4runtime/test_pipelines_and_arrays.py`.
 
 **Cost.** During such a flip a switch holds both sets, and is charged for one. Builds, bindings and deployments have a `counter_epoch`.
+
+**A review of this fix** found that a restore brought an epoch round again, with its old counts, since epochs were numbered by version. They now take the store's serial.

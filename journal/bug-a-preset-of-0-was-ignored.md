@@ -11,3 +11,6 @@ emptied by an upgrade.
 **Test.** `test_presets_of_0_start_a_register_afresh_only_if_it_began_with_others` in `tests/control/test_builds.py`.
 
 **Cost.** None.
+
+**A review of this fix** found that the upgrade then emptied a register whose preset had been changed to 0 under 0.3.0, since the old build is split again. Presets of 0 now
+keep any register of such a build, and builds remember that in `zeroed_registers` (`test_presets_of_0_that_an_older_tasuki_ignored_never_empty_the_register`).

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from tasuki import p4
-from tasuki.control.builds import blobs_needed, compile_version, decode_split
+from tasuki.control.builds import _counter_epoch, blobs_needed, compile_version, decode_split
 from tasuki.control.request import read_request
 from tasuki.emulator.engine import Segment
 from tasuki.errors import UnsupportedError
@@ -82,6 +82,19 @@ def test_presets_of_0_start_a_register_afresh_only_if_it_began_with_others():
         assert not any(p4.presets_in_bank(zeroed.blobs[bank]) for bank in zeroed.build.banks)
         for later in (deployment(10), preset(deployment(10), 0)):
             assert register_ids(compiled(later, first, zeroed)) == register_ids(zeroed)
+
+
+def test_presets_of_0_that_an_older_tasuki_ignored_never_empty_the_register():
+    old = compiled(preset(deployment(10), 5))
+    old = replace(old, build=replace(old.build, compiler=0))
+    split_again = compiled(preset(deployment(10), 0), old)
+    edited = compiled(preset(deployment(10), 0), compiled(deployment(10), split_again))
+    assert register_ids(old) == register_ids(split_again) == register_ids(edited)
+
+
+def test_a_version_number_that_a_restore_brings_round_again_gets_another_counter_epoch():
+    job = CompileJob("a@0", "a", 2, "", None, (), 0.2, clears_arrays=True)
+    assert [_counter_epoch(replace(job, new_counter_epoch=serial)) for serial in (40, 90)] == [40, 90]
 
 
 def test_undoing_held_presets_keeps_the_register():

@@ -1,7 +1,7 @@
 """Compiles a version into named segments and their banks. It runs in a solver process."""
 
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Protocol
@@ -163,6 +163,7 @@ def compile_version(
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_bits=packet_out_bits(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(job),
+        zeroed_registers=_zeroed_registers(job, (*registers.values(), *unused), entries),
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
@@ -291,16 +292,26 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
     for build in sources if job.is_paused else reversed(sources):
         for register in build.registers:
             has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
-            began_alike = register.id.endswith(beginning) or (is_zeroed and not register.has_presets)
+            began_alike = register.id.endswith(beginning) or (is_zeroed and _may_be_zeroed(build, register))
             if has_the_shape and began_alike:
                 return replace(register, writes_per_packet=shape.writes_per_packet)
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
 
 
+def _may_be_zeroed(build: Build, register: Register) -> bool:
+    """Say whether presets of 0 are no change to a register. Tasuki 0.3.0 ignored them, and kept no record."""
+    return not register.has_presets or build.is_outdated or register.id in build.zeroed_registers
+
+
+def _zeroed_registers(job: CompileJob, registers: Iterable[Register], entries: Entries) -> tuple[str, ...]:
+    earlier = {each for build in job.earlier for each in build.zeroed_registers}
+    return tuple(each.id for each in registers if each.id in earlier or entries.presets.get(each.name) == {})
+
+
 def _counter_epoch(job: CompileJob) -> int:
     """Return that of the build which traffic will come from, unless this version begins one."""
-    if job.clears_arrays or any(build.counter_epoch == job.version for build in job.earlier):
-        return job.version
+    if job.clears_arrays:
+        return job.new_counter_epoch
     return job.earlier[0 if job.is_paused else -1].counter_epoch if job.earlier else 0
 
 

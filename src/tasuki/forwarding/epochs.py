@@ -1,6 +1,6 @@
 """Names for counts that are kept apart, so that a version can start from 0 with nothing to clear.
 
-A version that clears its counters begins an *epoch*, which has its number. Later versions inherit it. A
+A version that clears its counters begins an *epoch*, whose number only rises. Later ones inherit it. A
 switch counts each packet in the epoch of the version that runs it, and the epoch is part of the name under
 which those counts are reported and stored. An epoch's counts are dropped once traffic flips to a later one.
 """

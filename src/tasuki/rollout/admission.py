@@ -369,7 +369,12 @@ class Admission:
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
-        return replace(job, is_paused=known is not None and known.paused, clears_arrays=subject.clears_arrays)
+        return replace(
+            job,
+            is_paused=known is not None and known.paused,
+            clears_arrays=subject.clears_arrays,
+            new_counter_epoch=state.serial if subject.clears_arrays else 0,
+        )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
         self.compiling += 1

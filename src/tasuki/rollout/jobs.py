@@ -64,6 +64,8 @@ class CompileJob:
     is_paused: bool = False
     """A pause keeps traffic on the first of the `earlier` builds, so the others will never serve."""
     clears_arrays: bool = False
+    new_counter_epoch: int = 0
+    """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -88,8 +88,8 @@ class Build:
 
     `lineage` names the log of the writes that it meets (see `writes/log.py`). `unused_registers` are still
     declared, though no table uses them any more. They take no room on a switch, and their cells are stored.
-    If any of them has presets, `unused_presets` names a bank with only those. `counter_epoch` is the last
-    version that has cleared the counters (see `forwarding/epochs.py`).
+    If any of them has presets, `unused_presets` names a bank with only those. `counter_epoch` names the
+    last clearing of the counters (see `forwarding/epochs.py`).
     """
 
     chain: Chain
@@ -105,6 +105,8 @@ class Build:
     packet_out_bits: tuple[int, ...] | None = None
     """The widths in the header of a controller's packets, if it has a CPU port and they are known."""
     counter_epoch: int = 0
+    zeroed_registers: tuple[str, ...] = ()
+    """The ids of those that count as preset to 0, though they may have begun otherwise under 0.3.0."""
 
     @property
     def registers(self) -> list[Register]:
