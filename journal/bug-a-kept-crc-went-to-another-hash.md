@@ -1,13 +1,15 @@
 # A kept CRC's parameters went to another hash
 
 **Seen.** A tester of the clients suspected it from the code, and a test then showed it. An edit that kept entries, and added a hash ahead
-of a custom CRC, left that CRC with the default parameters.
+of a custom CRC, left that CRC with the default parameters. A tester of the first fix showed it again, with local variables and with one
+field that several hashes set.
 
-**Cause.** Parameters were kept by p4c's name for the call, which is its number in the program.
+**Cause.** Parameters were kept by p4c's name for the call, which is its number in the program. The first fix went by the field that is set,
+and p4c numbers local variables too.
 
-**Fix.** They follow the call that has the same algorithm and sets the same field. Only one that has changed in that is still found by its
-name.
+**Fix.** They follow the call of the same algorithm that has most in common with theirs: its action, its input and the field that it sets.
+Where that cannot be told they are left out, which gives a warning.
 
-**Test.** `test_a_kept_crc_follows_its_hash_when_p4c_numbers_that_anew` in `tests/p4runtime`.
+**Test.** `test_a_kept_crc_follows_its_hash_when_p4c_numbers_that_anew` in `tests/p4runtime`, and `tests/p4/test_renaming.py`.
 
 **Cost.** None.

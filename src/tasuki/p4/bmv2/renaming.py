@@ -1,11 +1,14 @@
 """Follows a call of `hash` from one version of a program to the next.
 
-p4c numbers them in order, so one that is added or removed renames the later ones. A call is known by its
-algorithm and by the field that it sets.
+p4c numbers the calls in order, so one that is added or removed renames the later ones. It does the same to
+local variables. A call is therefore known by as much as has stayed the same of its action, its input and the
+field that it sets.
 """
 
+import re
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec import Struct, structs
 
@@ -13,7 +16,18 @@ from tasuki.p4.bmv2 import schema
 from tasuki.p4.faults import Document, Place, decode
 from tasuki.p4.settings import CrcEntry
 
-_Call = tuple[str, str]
+_LIKENESSES = (
+    ("action", "inputs", "target"),
+    ("action", "inputs"),
+    ("inputs", "target"),
+    ("inputs",),
+    ("action", "target"),
+    ("action",),
+    ("target",),
+    (),
+)
+"""What two calls of one algorithm may have in common, the most telling first."""
+_NUMBER_OF_A_LOCAL = re.compile(r"_\d+'")
 
 
 class _Hashes(Struct):
@@ -21,37 +35,59 @@ class _Hashes(Struct):
     calculations: list[schema.Calculation] = []
 
 
+class _Call(NamedTuple):
+    name: str
+    algorithm: str
+    action: str
+    inputs: tuple[str, ...]
+    target: str
+
+
 def follow_crcs(crcs: Mapping[str, CrcEntry], old: Document, new: Document) -> dict[str, CrcEntry]:
     """Return the old program's CRCs under the names that the new one has for the same calls.
 
-    A call that has changed keeps its name, unless that has gone to one which was there before.
+    One that cannot be told from others is left out, so that the new version has a warning about it.
     """
-    before, after = _names_by_call(old), _names_by_call(new)
-    renamed: dict[str, str] = {}
-    for call, names in before.items():
-        if len(names) == len(after.get(call, ())):
-            renamed.update(zip(names, after[call], strict=True))
-    taken, followed = set(renamed.values()), {}
+    before, after = _calls_in(old), _calls_in(new)
+    renamed: dict[str, str | None] = dict.fromkeys(call.name for call in before)
+    for likeness in _LIKENESSES:
+        taken = set(renamed.values())
+        theirs = _grouped((call for call in after if call.name not in taken), likeness)
+        for key, names in _grouped((call for call in before if not renamed[call.name]), likeness).items():
+            if len(names) == len(theirs[key]) and (len(names) == 1 or {"inputs", "target"} <= set(likeness)):
+                renamed.update(zip(names, theirs[key], strict=True))
+    followed = {}
     for name, crc in crcs.items():
-        if name in renamed:
-            followed[renamed[name]] = structs.replace(crc, calculation=renamed[name])
-        elif name not in taken:
-            followed[name] = crc
+        if new_name := renamed.get(name, name):  # An action selector keeps its name.
+            followed[new_name] = structs.replace(crc, calculation=new_name)
     return followed
 
 
-def _names_by_call(document: Document) -> dict[_Call, list[str]]:
+def _grouped(calls: Iterable[_Call], likeness: Sequence[str]) -> dict[tuple[object, ...], list[str]]:
+    names: dict[tuple[object, ...], list[str]] = defaultdict(list)
+    for call in calls:
+        names[call.algorithm, *(getattr(call, part) for part in likeness)].append(call.name)
+    return names
+
+
+def _calls_in(document: Document) -> list[_Call]:
+    """p4c copies a call's input to temporaries first, so those stand for what they were given."""
     with Place("program"):
         raw = decode(document, _Hashes)
-    targets = {}
+    calculations, calls = {each.name: each for each in raw.calculations}, {}
     for action in raw.actions:
+        given: dict[str, str] = {}
         for primitive in action.primitives:
             operands = [each for each in primitive.parameters if isinstance(each, schema.Operand)]
+            if primitive.op == "assign" and len(operands) == 2:
+                given[repr(operands[0].value)] = repr(operands[1].value)
             for operand in operands:
-                if operand.type == "calculation":
-                    targets[str(operand.value)] = repr(operands[0].value)
-    names = defaultdict(list)
-    for calculation in raw.calculations:
-        if calculation.name in targets:
-            names[calculation.algo, targets[calculation.name]].append(calculation.name)
-    return names
+                calculation = calculations.get(str(operand.value)) if operand.type == "calculation" else None
+                if calculation and calculation.name not in calls:
+                    fields = (repr(each.value) for each in calculation.input)
+                    inputs = tuple(_NUMBER_OF_A_LOCAL.sub("'", given.get(each, each)) for each in fields)
+                    target = repr(operands[0].value)
+                    calls[calculation.name] = _Call(
+                        calculation.name, calculation.algo, action.name, inputs, target
+                    )
+    return [calls[name] for name in calculations if name in calls]

@@ -1,0 +1,40 @@
+"""A custom CRC's parameters follow their call of `hash`, however p4c numbers calls and variables."""
+
+import json
+
+import pytest
+
+from tasuki.p4.bmv2.renaming import follow_crcs
+from tasuki.p4.settings import CrcEntry
+
+
+def program(calls: str) -> bytes:
+    """Each word is a call: a letter for its action, the field that it hashes, and the one that it sets."""
+    actions, calculations = [], []
+    for number, (action, source, target) in enumerate(calls.split()):
+        copy, name = {"type": "field", "value": ["scalars", f"tmp_{number}"]}, f"calc_{number}"
+        hashing = [{"type": "field", "value": ["scalars", target]}, {"type": "calculation", "value": name}]
+        primitives = [
+            {"op": "assign", "parameters": [copy, {"type": "field", "value": ["h", source]}]},
+            {"op": "modify_field_with_hash_based_offset", "parameters": hashing},
+        ]
+        actions.append({"name": action, "id": number, "primitives": primitives})
+        calculations.append({"name": name, "algo": "crc32_custom", "input": [copy]})
+    return json.dumps({"actions": actions, "calculations": calculations}).encode()
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "polynomials"),
+    [
+        ("Axt Bxu", "Cxt Axu Bxv", {1: 0, 2: 1}),  # Locals are numbered anew.
+        ("Axs Ays Azs", "Bys Bzs", {0: 1, 1: 2}),  # One scratch field serves all.
+        ("Axs Ays", "Ays Axs", {0: 1, 1: 0}),
+        ("Axs Axs", "Bxs Bxs", {0: 0, 1: 1}),
+        ("Axs", "Byt", {0: 0}),
+        ("Axs Axs Axs", "Axs Axs", {}),  # Nobody can tell which has gone.
+    ],
+)
+def test_parameters_follow_their_call(old, new, polynomials):
+    crcs = {f"calc_{number}": CrcEntry(f"calc_{number}", number) for number in range(len(old.split()))}
+    followed = follow_crcs(crcs, program(old), program(new))
+    assert followed == {f"calc_{at}": CrcEntry(f"calc_{at}", number) for at, number in polynomials.items()}
