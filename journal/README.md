@@ -114,6 +114,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
+- [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
@@ -278,6 +279,7 @@ Some of these name a part that is still open.
 - [A tenant that was added again was given its predecessor's answer to a write](bug-tenant-inherited-write-receipts.md)
 - [A tenant who kept editing held a drain](bug-a-tenant-who-kept-editing-held-a-drain.md)
 - [A tenant's own reads could end its stream](bug-a-read-rate-ended-a-stream.md)
+- [A test of collection raced the news of a death](bug-a-test-of-collection-raced-the-news-of-a-death.md)
 - [A trace answered 503 when a flip overtook it](bug-a-trace-failed-when-a-flip-overtook-it.md)
 - [A value set could not be emptied](bug-a-value-set-could-not-be-emptied.md)
 - [A version that only declared a register made it forget its presets](bug-an-unused-register-forgot-its-presets.md)
@@ -348,7 +350,6 @@ Some of these name a part that is still open.
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
-- [Failures that cost packets or an edit, whatever is done](bug-failures-that-still-cost-packets.md)
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
 - [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)

@@ -9,9 +9,11 @@ read was in no tenant's drops.
 builds its own from that note, with the filter on before they are bound. If its first config has other rules, the strays are barred as before.
 
 **No fix is possible** for a VNI that the rack has never been told of, or that its supervisor has forgotten in a restart of its own: nobody there knows
-whose it is, and the kernel does not say what it dropped. Nor can a rack keep packets without bound. Beyond 16 MB they are dropped, and counted.
+whose it is, and the kernel does not say what it dropped.
 
-**Test.** `test_the_successor_of_a_crashed_endpoint_knows_its_ports_and_their_senders` in `tests/emulator/node/test_hosts.py`.
+**Open.** Beyond 16 MB strays are dropped, and counted, where a node buffers 128 MB for a port that it knows. `test_a_restarted_rack_keeps_as_much_as_any_node_buffers` is expected to fail.
+
+**Test.** `test_the_successor_of_a_crashed_endpoint_knows_its_ports_and_their_senders` and `test_a_restarted_rack_delivers_the_packets_of_a_tenant_with_senders`, in `tests/emulator/node/test_hosts.py`.
 
 **Cost.** One local message when a rack's ports or senders change. If a VNI changed hands while its rack was dead, what the kernel drops on it before the first
 routes is counted for its last user.

@@ -8,7 +8,7 @@ from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
-from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateless
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateful, stateless
 from tests.support.network import Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
@@ -162,8 +162,11 @@ def test_a_stall_that_is_too_short_to_be_a_failure_reorders_no_flow_in_a_flip():
     assert order_after_a_stall_in_a_flip(1) == [0, 1]
 
 
-def test_a_switch_that_is_short_of_a_core_for_longer_does_not_stop_the_port():
-    assert order_after_a_stall_in_a_flip(3) == [1, 0]
+@pytest.mark.xfail(
+    reason="A port gives up on old routes after 2 s, or one slow switch would stop it.", strict=True
+)
+def test_nor_does_a_switch_that_is_short_of_a_core_for_longer():
+    assert order_after_a_stall_in_a_flip(3) == [0, 1]
 
 
 def test_a_hop_that_is_recalled_in_the_turn_in_which_it_finds_its_links_dead_is_sent_none():
@@ -306,6 +309,22 @@ def test_deliveries_whose_waits_end_together_keep_their_order():
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 90)
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
+
+
+@pytest.mark.xfail(reason="Within one set of routes, a backup waits for nothing.", strict=True)
+def test_a_backup_does_not_take_later_packets_to_a_register_ahead_of_those_on_a_switch():
+    scene = Scene(stateful(1, "b"))
+    for neighbour in "bcd":
+        scene.cut("a", neighbour)
+    scene.send("west", VNI, frame(0, 0))
+    scene.step("west", "a")
+    scene.cut("west", "a")
+    scene.send("west", VNI, frame(0, 1))
+    scene.run()
+    scene.retry("a")
+    ticks(scene, 4)
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+    assert scene.counts_are_exact()
 
 
 @pytest.mark.xfail(reason="An owner does not wait for packets that a flip has left on a switch.", strict=True)

@@ -218,10 +218,10 @@ def test_a_planner_that_takes_a_minute_over_a_repair_costs_no_buffered_packet():
     assert all(packet.delivered for packet in sent)
 
 
-def local_packets_with_no_leader(*, cut_leaves: int) -> list:
+def local_packets_with_no_leader(*, cut_leaves: int, segment: str = "x") -> list:
     """Returns what a rack sends to itself, some time after its leaves have lost their uplinks."""
     cluster = Scenario()
-    build, leaves = cluster.build("a", "x"), cluster.fabric.neighbours[RACKS[0]]
+    build, leaves = cluster.build("a", segment), cluster.fabric.neighbours[RACKS[0]]
     cluster.acknowledge(
         "a", build, cluster.propose("a", build, frozenset(cluster.fabric.switches) - {*leaves})
     )
@@ -245,6 +245,13 @@ def test_a_rack_whose_leaves_have_all_lost_their_uplinks_still_reaches_itself():
 
 def test_a_rack_with_one_leaf_that_has_lost_its_uplinks_still_reaches_itself():
     assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=1))
+
+
+@pytest.mark.xfail(
+    reason="They wait with the packets that another leaf could take out of the rack.", strict=True
+)
+def test_so_it_does_if_that_leaf_owns_a_register():
+    assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=1, segment="X"))
 
 
 def test_the_first_drop_at_a_cut_is_counted_within_5_s():

@@ -90,15 +90,25 @@ def collects_in_a_storm(monkeypatch, seed: int) -> bool:
     return any("is being emptied" in line for line in lines)
 
 
-def test_nothing_is_emptied_during_a_drain_or_just_after_a_failure(cluster):
+@pytest.mark.parametrize("is_edit_first", [False, True])
+def test_nothing_is_emptied_during_a_drain_or_just_after_a_failure(cluster, is_edit_first):
+    """The news of a death takes a random time. A leader that it has not reached cannot act on it."""
     unused = max(cluster.fabric.switches.keys() - holders(cluster))
     both_uplinks = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
     cluster.change(intent.request_maintenance, "m", both_uplinks, "operator", allow_drops=False)
     assert not emptied_by(cluster, "a", "y")
     cluster.change(intent.end_maintenance, "m", "operator")
     cluster.wiring.kill(unused)
-    cluster.until(lambda: unused in cluster.situation.observed.down)
-    assert not emptied_by(cluster, "a", "z")
+    before = holders(cluster)
+    if is_edit_first:
+        assert cluster.submit("a", "z", blocks=8, racks=(0, 1)) is None
+    with cluster.stalled():
+        cluster.until(lambda: unused in cluster.situation.observed.down)
+    if not is_edit_first:
+        assert cluster.submit("a", "z", blocks=8, racks=(0, 1)) is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 3)
+    cluster.settle()
+    assert not before - holders(cluster)
 
 
 def test_nothing_is_emptied_beside_the_reloading_of_a_switch_that_has_restarted(cluster):

@@ -122,6 +122,22 @@ def test_all_that_a_restarted_rack_has_no_room_for_is_counted_for_its_tenant():
     assert packet_counts(cluster.leader.state)["a"]["no_path"] - before == packets
 
 
+@pytest.mark.xfail(reason="A rack keeps only 16 MB for ports that it does not know yet.", strict=True)
+def test_a_restarted_rack_keeps_as_much_as_any_node_buffers():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    port = cluster.build("a", "x").chain.service.ports[0]
+    cluster.wiring.kill(port.endpoint)
+    cluster.wiring.start(port.endpoint)
+    machine, packets = cluster.wiring.processes[port.endpoint].machine, 20_000
+    for _ in range(packets // 100):
+        machine.enter(record(0, datagram(port.vni, bytes(1400))) * 100)
+        machine.advance()
+    machine.await_ports({port.vni: "a"})
+    machine.retry()
+    assert machine.strays() == {port.vni: packets}
+
+
 def send_unchecked(cluster: Scenario, port, packets: int) -> None:
     cluster.wiring.processes[port.endpoint].machine.enter(record(0, datagram(port.vni, bytes(20))) * packets)
 

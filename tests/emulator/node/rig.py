@@ -102,7 +102,8 @@ class Rig:
         self.directory = directory_of(fabric, one_machine=one_machine)
         options = {"fence_s": PATIENT_FENCE_S, "segments": segments, "on_change": lambda: None} | options
         names = [name for name in fabric.neighbours if name not in elsewhere]
-        self.nodes = {name: Node(name, fabric, self.directory, **options) for name in names}
+        self._new_node = lambda name: Node(name, fabric, self.directory, **options)
+        self.nodes = {name: self._new_node(name) for name in names}
         self.host = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self.host.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self.host.bind(("127.0.0.1", 0))
@@ -113,6 +114,11 @@ class Rig:
         for node in self.nodes.values():
             await node.start()
         asyncio.get_running_loop().add_reader(self.host, self._receive)
+
+    async def start_late(self, name, **options):
+        node = self.nodes[name] = self._new_node(name)
+        await node.start(**options)
+        return node
 
     def close(self):
         asyncio.get_running_loop().remove_reader(self.host)

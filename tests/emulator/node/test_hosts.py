@@ -5,6 +5,7 @@ import contextlib
 import select
 import socket
 import struct
+import threading
 from collections import Counter
 from functools import partial
 
@@ -166,6 +167,39 @@ async def test_the_successor_of_a_crashed_endpoint_knows_its_ports_and_their_sen
             for _ in range(100):
                 host.send(datagram(6, bytes(1000)))
             assert {each[:2] for each in second.overflows()} == {("open", "endpoint_overload")}
+
+
+@contextlib.contextmanager
+def socket_keeper_apart(machine):
+    """It has a thread of its own, since a node that starts waits for its answer."""
+
+    async def start():
+        return SocketKeeper(machine)
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        thread = threading.Thread(target=loop.run_forever)
+        thread.start()
+        try:
+            keeper = asyncio.run_coroutine_threadsafe(start(), loop).result()
+            yield
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
+        keeper.close()
+
+
+async def test_a_restarted_rack_delivers_the_packets_of_a_tenant_with_senders(start_rig):
+    rig, rules = await start_rig(elsewhere={"west"}), (SenderRule(((VNI, VNI),), ("127.0.0.1/32",)),)
+    with socket_keeper_apart(rig.directory.nodes["west"].process_probe):
+        (await rig.start_late("west")).restrict_senders(rules)
+        rig.kill("west")
+        west = await rig.start_late("west", awaits_ports=True)
+        await rig.traffic(8)
+        await until(lambda: west.strays() == {VNI: 8})
+        west.restrict_senders(rules)
+        west.await_ports({VNI: "tenant"})
+        await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+        assert [packet.number for packet in await rig.all_delivered()] == list(range(8))
 
 
 async def test_an_endpoint_that_has_left_reads_no_more(start_rig):

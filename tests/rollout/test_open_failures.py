@@ -1,23 +1,26 @@
-"""Where failures must cost something: see journal/bug-failures-that-still-cost-packets.md."""
+"""Where failures still cost something: see journal/bug-failures-that-still-cost-packets.md."""
 
+import pytest
+
+from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_dead_links import cut_links, is_all_counted, send_across
+from tests.rollout.test_dead_links import cut_links, send_across
 from tests.rollout.test_partitions import RACKS, cut_off, first_switch, heal, idle, whole_rack
 
 
-def test_the_first_packets_to_reach_a_switch_with_no_way_on_are_counted():
+def sent_to_a_switch_with_no_way_on() -> tuple[Scenario, list]:
     cluster = Scenario()
     cluster.deploy("a", "x")
     leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
     cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
     cluster.wiring.long_silent.update(cluster.fabric.switches)
     idle(cluster, 5)
-    send_across(cluster, 20)
+    sent = send_across(cluster, 20)
     idle(cluster, 20)
-    assert is_all_counted(cluster)
+    return cluster, sent
 
 
-def test_half_processed_packets_are_counted_if_their_switch_has_missed_a_flip():
+def half_processed_on_a_switch_that_misses_a_flip() -> tuple[Scenario, list]:
     cluster = Scenario(small_clos(pods=3))
     rack, build = whole_rack(cluster, RACKS[0]), cluster.build("a", "xy", copies=1, blocks=8)
     cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(cluster.fabric.switches) - rack))
@@ -25,13 +28,35 @@ def test_half_processed_packets_are_counted_if_their_switch_has_missed_a_flip():
     assert cluster.leader.state.current("a").hosts[0][0] in rack
     cut_off(cluster, rack)
     cluster.wiring.long_silent.update(cluster.fabric.switches)
-    send_across(cluster, 20)
+    sent = send_across(cluster, 20)
     idle(cluster, 10)
     cluster.send_version("a", cluster.build("a", "zw", copies=1))
     idle(cluster, 10)
     heal(cluster)
     idle(cluster, 20)
-    assert is_all_counted(cluster)
+    return cluster, sent
+
+
+@pytest.mark.xfail(reason="A switch learns that an idle link is dead only from a packet.", strict=True)
+def test_the_first_packets_to_reach_a_switch_with_no_way_on_are_not_lost():
+    _, sent = sent_to_a_switch_with_no_way_on()
+    assert all(packet.delivered for packet in sent)
+
+
+@pytest.mark.xfail(reason="Only the build that began a packet can finish it.", strict=True)
+def test_half_processed_packets_outlast_a_flip_that_their_switch_has_missed():
+    _, sent = half_processed_on_a_switch_that_misses_a_flip()
+    assert all(packet.delivered for packet in sent)
+
+
+@pytest.mark.parametrize(
+    "case", [sent_to_a_switch_with_no_way_on, half_processed_on_a_switch_that_misses_a_flip]
+)
+def test_any_of_them_that_are_lost_are_counted(case):
+    cluster, _ = case()
+    counts = packet_counts(cluster.leader.state)["a"]
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    assert counts["no_path"] + counts["switch_failure"] >= lost
 
 
 def test_an_edit_is_not_called_live_beside_a_rack_and_a_switch_that_may_only_be_cut_off():
