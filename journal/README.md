@@ -115,6 +115,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
+- [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
@@ -420,6 +421,7 @@ Some of these name a part that is still open.
 - [Two Writes left a state that neither order gives](bug-two-writes-left-a-mixed-state.md)
 - [Two Writes still left a mixed state if the leader died](bug-two-writes-mixed-at-a-change-of-leader.md)
 - [Two banks and a write passed a table's size](bug-two-banks-passed-a-tables-size.md)
+- [Two spare copies waited for each other's switch](bug-two-spares-waited-for-each-other.md)
 - [Two writes of cells alone mixed at a change of leader](bug-writes-of-cells-alone-mixed.md)
 - [Undoing an edit that never served emptied the registers](bug-undo-empties-registers.md)
 - [Unreported copies cancelled a crash's losses](bug-copies-hid-a-crashs-losses.md)

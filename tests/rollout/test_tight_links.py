@@ -1,12 +1,17 @@
 """Known issues where links are short of room. Each is in the README."""
 
+import math
+
 import pytest
 
+from tasuki.place import Occupancy
+from tasuki.place.placing import Claim, Effort, Site, search
 from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, is_live, progress
+from tests.rollout.test_schedules import with_a_large
 from tests.simulator.promises import BrokenPromiseError
 
 
@@ -96,3 +101,35 @@ def test_nor_does_it_slow_another_tenants_edit():
     assert cluster.submit("b", "x", copies=1, blocks=9) is None
     idle(cluster, 10)
     assert is_live(cluster, "b")
+
+
+def with_room_for_both_segments_beside_each() -> tuple[Scenario, frozenset[str]]:
+    """Each of two segments has a copy on a large switch, and a spare on a small one. Those are returned."""
+    links = "wp99 wq99 wr99 wt99 pq99 rq99 pt99 rt99 pe99 qe99 re99 te99"
+    small = Scenario(fabric(links, "pqrt", from_rack="w", to_rack="e"))
+    build = small.build("a", "xy", blocks=9)
+    placement = small.propose("a", build)
+    (first, first_spare), (second, second_spare) = placement.copies
+    cluster = Scenario(with_a_large(with_a_large(small.fabric, first.switch), second.switch))
+    cluster.acknowledge("a", build, placement)
+    cluster.settle()
+    cluster.nodes_failed = True
+    return cluster, frozenset((first_spare.switch, second_spare.switch))
+
+
+def test_two_spares_that_a_failure_has_delayed_do_not_wait_for_each_others_switch():
+    """The edit puts both segments on both large switches, which the small ones were to stand in for."""
+    cluster, spares = with_room_for_both_segments_beside_each()
+    build = cluster.build("a", "xy", blocks=9, entries="new")
+    serving = cluster.leader.state.target(cluster.deployment("a")).placed
+    leaving = frozenset((each.id, spare) for each in build.chain.segments for spare in spares)
+    claim = Claim(Occupancy(), leaving)
+    site = Site(cluster.network, build.chain, Occupancy(pinned=spares), serving=serving, claim=claim)
+    placement = search(site, 0, Effort(math.inf))
+    for spare in sorted(spares):
+        cluster.wiring.kill(spare)
+    cluster.acknowledge("a", build, placement)
+    cluster.until(lambda: is_live(cluster, "a"), within_s=60)
+    for spare in sorted(spares):
+        cluster.wiring.start(spare)
+    cluster.settle()

@@ -15,7 +15,7 @@ from tasuki.place import Attempt, Chain, Placement, each_copy, first_limits, nex
 from tasuki.rollout import intent, making_room, rest, tenancy
 from tasuki.rollout.candidates import Candidate, Candidates, try_out, were_all_accepted
 from tasuki.rollout.fairness import quota_of
-from tasuki.rollout.hardware.misfits import is_outgrown
+from tasuki.rollout.hardware.misfits import is_outgrown, misfits
 from tasuki.rollout.jobs import (
     Compiled,
     CompileJob,
@@ -571,6 +571,9 @@ def find_placement(
         # An edit moves its copies off absent switches only if there is room.
         job = replace(job, avoid=job.avoid & undrainable)
         placement = job.run(network)
+    if isinstance(placement, Refusal) and move and (keeping := _keeping_loaded_copies(situation, job, move)):
+        other = keeping.run(network)
+        placement = other if isinstance(other, Placement) else placement
     # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
     doubtful = job.occupancy.pinned & situation.fabric.cut_switches
     doubtful -= undrainable.union(situation.state.requested(), situation.observed.down)
@@ -583,6 +586,33 @@ def find_placement(
         spread = replace(job, occupancy=quota.confine(job.occupancy)).run(network)
         return spread if isinstance(spread, Placement) else placement
     return placement
+
+
+def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: Move) -> PlaceJob | None:
+    """Return a job that takes from switches which cannot be drained only the copies that they never loaded.
+
+    A release that went live without its spares may need those switches for the copies that it has.
+    """
+    old, state = move.old, situation.state
+    if move.successor or job.serving != old.placed or misfits(situation).of(old):
+        return None
+    blocked = set(filter(situation.up, job.avoid.intersection(state.nodes.blocked)))
+    blocked -= situation.switches_to_avoid()
+    rows = []
+    for segment, copies in zip(old.chain.segments, old.placement.copies, strict=True):
+        lacking = {switch for switch in blocked if segment.id not in situation.loaded(switch)}
+        rows.append(tuple(copy for copy in copies if copy.switch not in lacking))
+    loaded = replace(old.placement, copies=tuple(rows))
+    if not all(rows) or loaded.copies == old.placement.copies or blocked.isdisjoint(loaded.hosts()):
+        return None
+    return replace(
+        job,
+        occupancy=replace(job.occupancy, pinned=job.occupancy.pinned | blocked),
+        previous=None,
+        serving=(old.chain, loaded),
+        avoid=job.avoid - blocked,
+        loosely=True,  # Or else it would stay as it is.
+    )
 
 
 def place_move(deployment: str, move: Move, situation: Situation) -> Placement | Refusal:

@@ -1,0 +1,17 @@
+# Open: on too few cores, edits and drains of a full fabric take minutes
+
+**Seen.** A developer ran `planted-wan` and `planted-clos` on three cores, with every tenant editing and every kind of fault at once, which
+leaves no leader in place for long. On the WAN, two edits had no answer in 150 s, eight versions took over a minute to go live, and one
+drain was undecided after a minute. On the Clos, three drains were.
+
+**Cause.** On the WAN the cores are full: the control plane takes about 1.4 and the 108 nodes about 1.2. Splits, which run behind both, took
+411 s for 69 s of processor time. Packets were seconds late with no failure, and a switch is empty only behind its last packet, so one wave
+took up to 20 s. Each new leader also splits and places every waiting edit again. The drains of the Clos each met two or more changes of
+leader or of controller, and were not traced further.
+
+**Fix.** Only of the work that was thrown away by one leader: [at a request's deadline](bug-a-slow-leader-never-finishes-an-edit.md), and
+[in races for room](bug-a-placement-lost-every-race.md). It was not run on more cores.
+
+**Test.** None. It takes a whole cluster and six minutes.
+
+**Cost.** None.
