@@ -5,7 +5,8 @@
 **Cause.** Names that begin with `tasuki.` are the loader's own. A program that had one was refused only if the loader had something to add
 to it.
 
-**Fix.** It is always refused, by name, as one with `tasuki_` is.
+**Fix.** A new one is always refused, by name, as one with `tasuki_` is. A tester of the fix found that it missed direct counters, and that
+it turned down the graph and traces of a program that was deployed already. Both are mended.
 
 **Test.** `test_a_control_cannot_take_the_name_of_what_the_loader_adds` in `tests/p4/test_loading.py`.
 

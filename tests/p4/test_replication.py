@@ -91,7 +91,7 @@ def test_a_program_that_asks_for_nothing_is_loaded_as_it_is():
 
 def test_a_rewritten_program_is_not_rewritten_again():
     written = p4.dump_program(p4.load_program(replicating.everything()))
-    assert p4.dump_program(p4.load_segment(written)) == written
+    assert p4.dump_program(p4.load_program(written)) == written
 
 
 def test_a_segment_that_was_placed_before_there_were_groups_keeps_its_tables():

@@ -9,8 +9,10 @@ from tasuki import p4
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4runtime import arrays
+from tasuki.p4runtime.p4info import read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.pipeline import Array, load_pipeline
+from tests.support import externs
 from tests.support.p4runtime import P4INFO, P4INFO_TEXT, PROGRAM
 
 
@@ -74,3 +76,48 @@ def test_a_signed_cell_is_read_back_in_the_shortest_twos_complement(written):
     cell = arrays.read_value(register, p4r.RegisterEntry(data={"bitstring": written}).data)
     assert 0 <= cell < 1 << 12
     assert arrays.write_value(register, cell).bitstring == written
+
+
+def described_otherwise(change) -> None:
+    info = read_p4info(externs.P4INFO_TEXT)
+    change(info)
+    program, document = p4.load_program(externs.PROGRAM), externs.PROGRAM
+    load_pipeline(
+        program,
+        Schema.of(program, []),
+        json_format.MessageToJson(info),
+        p4.load_externs(document),
+        p4.Settings(),
+    )
+
+
+def with_a_digest_twice(info):
+    info.digests.add().CopyFrom(info.digests[0])
+    info.digests[-1].preamble.id += 1
+
+
+def with_empty_fields_in_a_value_set(info):
+    for number in range(100, 20_000):
+        info.value_sets[0].match.add(id=number)
+
+
+def with_many_fields_in_a_header(info):
+    header = info.controller_packet_metadata.add(preamble={"name": "packet_in"})
+    for number in range(1, 258):
+        header.metadata.add(id=number, bitwidth=1)
+
+
+@pytest.mark.parametrize(
+    "change", [with_a_digest_twice, with_empty_fields_in_a_value_set, with_many_fields_in_a_header]
+)
+def test_a_p4info_cannot_multiply_the_leaders_work(change):
+    described_otherwise(lambda _: None)
+    with pytest.raises(InputError, match=r"times|fields"):
+        described_otherwise(change)
+
+
+def test_a_packet_out_is_kept_no_larger_than_its_frame():
+    header, padded = ControllerHeader({1: 8}), {"metadata_id": 1, "value": bytes(100_000) + b"\7"}
+    assert header.bare(p4r.PacketOut(metadata=[padded])).metadata[0].value == b"\7"
+    with pytest.raises(GRPCError, match="twice"):
+        header.to_frame(p4r.PacketOut(metadata=[padded] * 2))

@@ -18,6 +18,7 @@ from tasuki.control.p4runtime import batches, notifying, streams
 from tasuki.control.p4runtime.kinds import Plan
 from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.p4runtime.switch import Controllers
+from tasuki.p4runtime.idle import WatchedRow
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.externs import Digests
@@ -323,3 +324,17 @@ async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(m
         switch, batch, Write((), repeatable=Repeatable("key", "request")), None, needs_an_edit=False
     )
     assert taken == steps
+
+
+async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
+    steps, table = [], SimpleNamespace(signature=SimpleNamespace(keys=range(256)))
+    watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, value: WatchedRow(key, value, 0, 1.0))
+
+    async def count_hits(_switch, _table, cells):
+        steps.append(len(cells))
+        return {}
+
+    monkeypatch.setattr(notifying, "_look", lambda *_: asyncio.sleep(0, (dict.fromkeys(range(100)), 0)))
+    monkeypatch.setattr(notifying, "_count_hits", count_hits)
+    await notifying._sweep(None, table, watch, None)
+    assert sum(steps) == 100 and max(steps) * 256 <= 4000

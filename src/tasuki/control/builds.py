@@ -99,7 +99,7 @@ def compile_version(
     targets = _Targets(job, target_compiler)
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
-        program = load_program(request.program, request.entries, without=without)
+        program = load_program(request.program, request.entries, without=without, is_new=True)
         entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)

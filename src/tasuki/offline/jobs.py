@@ -108,7 +108,7 @@ def _load(
     program_source: Path | bytes, entries_source: Path | bytes | None, without: tuple[str, ...]
 ) -> tuple[Program, Entries]:
     document = _read_entries(entries_source)
-    program = load_program(_read(program_source), document, without=without)
+    program = load_program(_read(program_source), document, without=without, is_new=True)
     return program, load_entries(document, program)
 
 

@@ -9,6 +9,7 @@ from tasuki.errors import InputError
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
 
 _MOST_HEADER_BITS = 8 * 4096
+_MOST_FIELDS = 256
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,6 +23,8 @@ class ControllerHeader:
         bits = {field.id: field.bitwidth for field in described.metadata} if described else {}
         if min(bits.values(), default=0) < 0 or sum(bits.values()) > _MOST_HEADER_BITS:
             raise InputError(f"a controller's header has from 0 to {_MOST_HEADER_BITS} bits")
+        if len(bits) > _MOST_FIELDS:
+            raise InputError(f"a controller's header has {_MOST_FIELDS} fields at most")
         return cls(bits)
 
     @property
@@ -40,14 +43,27 @@ class ControllerHeader:
 
     def to_frame(self, packet: p4r.PacketOut) -> bytes:
         """Put the header on a packet. A field that is left out is 0, since controllers leave out padding."""
-        values = {}
-        for given in packet.metadata:
-            number = given.metadata_id
-            if number not in self.bits:
-                raise invalid(f"The P4Info's packet_out has no metadata with id {number}.")
-            values[number] = to_number(given.value, self.bits[number], f"Metadata {number}")
+        values = self._values_in(packet)
         header, bits_left = 0, 8 * self.size_bytes
         for number, bits in self.bits.items():
             bits_left -= bits
             header |= values.get(number, 0) << bits_left
         return header.to_bytes(self.size_bytes) + packet.payload
+
+    def bare(self, packet: p4r.PacketOut) -> p4r.PacketOut:
+        """Return a copy to keep, with no padded value and no unknown field."""
+        copy = p4r.PacketOut(payload=packet.payload)
+        for number, value in self._values_in(packet).items():
+            copy.metadata.add(metadata_id=number, value=to_bytes(value))
+        return copy
+
+    def _values_in(self, packet: p4r.PacketOut) -> dict[int, int]:
+        values = {}
+        for given in packet.metadata:
+            number = given.metadata_id
+            if number not in self.bits:
+                raise invalid(f"The P4Info's packet_out has no metadata with id {number}.")
+            if number in values:
+                raise invalid(f"The packet has metadata {number} twice.")
+            values[number] = to_number(given.value, self.bits[number], f"Metadata {number}")
+        return values

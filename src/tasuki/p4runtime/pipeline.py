@@ -1,5 +1,6 @@
 """A P4Info tied to its program. Things are matched by name, and their keys and parameters by position."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -20,6 +21,8 @@ from tasuki.p4runtime.values import invalid
 Thing = TypeVar("Thing")
 
 # How a P4Info's match type is written in a message, and how the program matches it.
+_MOST_VALUE_SET_FIELDS = 1 << 14
+"""Of a set whose P4Info divides a member into more fields than its select has keys."""
 _MATCH_TYPES = {
     p4i.MatchField.EXACT: ("exact", "exact"),
     p4i.MatchField.LPM: ("lpm", "lpm"),
@@ -165,6 +168,7 @@ def load_pipeline(
 def _bind(
     info: p4i.P4Info, program: p4.Program, schema: Schema, externs: p4.Externs, settings: p4.Settings
 ) -> Pipeline:
+    _require_each_once(info)
     actions, sources = {action.preamble.id: action for action in info.actions}, program.tables()
     tables = {}
     for table in info.tables:
@@ -208,6 +212,15 @@ def _bind(
         packet_out=ControllerHeader.of(headers.get(PACKET_OUT)),
         fan_out_tables=tuple(name for name in p4.FAN_OUT_TABLES if name in schema.tables),
     )
+
+
+def _require_each_once(info: p4i.P4Info) -> None:
+    """The leader works for each thing that is listed, so a P4Info must not multiply what its program has."""
+    for kind in ("tables", "action_profiles", "counters", "registers", "meters", "digests", "value_sets"):
+        names = Counter(each.preamble.name for each in getattr(info, kind))
+        for name, times in names.most_common(1):
+            if times > 1:
+                raise InputError(f"{name!r} is listed {times} times")
 
 
 def _bind_fields(table: p4i.Table, signature: p4.TableSignature) -> tuple[MatchField, ...]:
@@ -265,6 +278,8 @@ def _bind_value_set(
     if sum(field_bits.values()) != sum(key_bits) or min(field_bits.values(), default=0) < 0:
         raise InputError(f"a member of value set {name!r} has {sum(key_bits)} bits")
     size, members = externs.value_sets[name].max_size, settings.value_sets.get(name, ())
+    if len(field_bits) > len(key_bits) and size * len(field_bits) > _MOST_VALUE_SET_FIELDS:
+        raise InputError(f"the members of value set {name!r} may have {_MOST_VALUE_SET_FIELDS} fields in all")
     return ValueSet(info.preamble.id, name, size, field_bits, key_bits, members)
 
 

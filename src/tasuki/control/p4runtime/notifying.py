@@ -18,6 +18,7 @@ from cachetools import LRUCache
 from finsy.proto import p4r
 
 from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, TableEntry, TimedRow, View, items
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.epochs import in_epoch
@@ -31,6 +32,8 @@ MOST_ROWS_READ_PER_S = 20_000
 _DIGESTS_FOR_A_FETCH = 10
 """What each fetch that finds any is charged besides."""
 _ROWS_IN_A_READ = 1000
+_KEYS_OF_A_USUAL_ROW = 4
+"""A row with more counts as so many rows."""
 _SCAN_PAUSE_S = 5e-6
 """After a sweep, for each row that it passed over. So a large table is swept less often."""
 _LOOK_AGAIN_S = 0.1
@@ -210,14 +213,17 @@ async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -
     """Read the counts of all of a table's rows that have time-outs. A host that does not answer ends this."""
     present, row_count = await _look(switch, partial(_timed_rows, table))
     watch.keep_only(present)
-    remaining = iter(present.items())
-    while rows := [watch.row(key, value) for key, value in itertools.islice(remaining, _ROWS_IN_A_READ)]:
+    remaining, pace = iter(present.items()), Pace()
+    weight = max(1, len(table.signature.keys) // _KEYS_OF_A_USUAL_ROW)
+    at_once = _ROWS_IN_A_READ // weight
+    while rows := [watch.row(key, value) for key, value in itertools.islice(remaining, at_once)]:
         asked_s = time.monotonic()
         packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
         if idle := note_counts(rows, packets, asked_s, time.monotonic()):
             response = await _look(switch, partial(_notification, table, idle))
             offer([response] if response.idle_timeout_notification.table_entry else [])
-        await asyncio.sleep(len(rows) / MOST_ROWS_READ_PER_S)
+        await asyncio.sleep(weight * len(rows) / MOST_ROWS_READ_PER_S)
+        await pace.step()
     await asyncio.sleep(row_count * _SCAN_PAUSE_S)
 
 

@@ -256,24 +256,25 @@ async def _take_packet_out(controller: Controller, request: p4r.StreamMessageReq
     """It waits while the queue is full, and so HTTP/2 slows the controller down."""
     number, controller.next_packet = controller.next_packet, controller.next_packet + 1
     try:
-        await _check_packet_out(controller, request.packet)
+        packet = await _checked(controller, request.packet)
     except GRPCError:
         await controller.packets_out.put((number, None))
         raise
-    await controller.packets_out.put((number, request.packet))
+    await controller.packets_out.put((number, packet))
 
 
-async def _check_packet_out(controller: Controller, packet: p4r.PacketOut) -> None:
+async def _checked(controller: Controller, packet: p4r.PacketOut) -> p4r.PacketOut:
     switch = controller.switch
     if not switch.controllers.arbiter.is_primary(controller):
         raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
     if (cpu_port := _cpu_port_of(switch)) is None:
         raise GRPCError(Status.FAILED_PRECONDITION, "No version with a `cpu_port` serves.")
     release = cpu_port[0]
-    frame = (await switch.config(release.version)).pipeline.packet_out.to_frame(packet)
+    header = (await switch.config(release.version)).pipeline.packet_out
     most_bytes = release.chain.tenant_mtu_bytes(switch.leader.network.fabric.mtu_bytes)
-    if not ETHERNET_HEADER_BYTES <= len(frame) <= most_bytes:
+    if not ETHERNET_HEADER_BYTES <= header.size_bytes + len(packet.payload) <= most_bytes:
         raise invalid(f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes.")
+    return header.bare(packet)
 
 
 async def _pipeline_of(switch: Switch, origin: Origin) -> Pipeline:
@@ -314,7 +315,9 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
         if (cpu_port := _cpu_port_of(switch)) is None:
             raise NotFoundError("No version with a `cpu_port` serves.")
         header, frames, misfits = (await _pipeline_of(switch, controller.entrance)).packet_out, {}, []
+        pace = Pace()
         for number, packet in packets.items():
+            await pace.step()
             try:
                 frames[number] = header.to_frame(packet)
             except GRPCError as error:  # It was made for another version.
@@ -375,9 +378,10 @@ async def _fetch_once(switch: Switch, endpoint: str) -> None:
     if not frames:
         return
     headers = {origin: (await _pipeline_of(switch, origin)).packet_in for origin in dict(frames)}
-    responses = [
-        p4r.StreamMessageResponse(packet=headers[origin].to_packet_in(frame)) for origin, frame in frames
-    ]
+    responses, pace = [], Pace()
+    for origin, frame in frames:
+        responses.append(p4r.StreamMessageResponse(packet=headers[origin].to_packet_in(frame)))
+        await pace.step()
     loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
     receivers = _receivers(switch)
     loan = loans.add(name, len(frames), list(receivers))

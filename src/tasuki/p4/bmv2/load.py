@@ -1,6 +1,6 @@
 """Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.arrival import counting_own_bytes
@@ -33,19 +33,19 @@ from tasuki.p4.program import (
     is_added,
 )
 from tasuki.p4.replication.envelopes import envelope_bytes
-from tasuki.p4.replication.rewriting import FieldLists, rewrite_replication
+from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_replication
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.statements import Calculation, Learn, Literal
 
 
 def load_program(
-    document: Document, entries: Document | None = None, *, without: Container[str] = ()
+    document: Document, entries: Document | None = None, *, without: Container[str] = (), is_new: bool = False
 ) -> Program:
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
     `entries` gives the `Settings`, which say what is to be rewritten.
     `without` names tables of clone sessions to leave out, as if they would always be empty. It may also
-    have `WHOLE_ENVELOPES`.
+    have `WHOLE_ENVELOPES`. Only one that `is_new` is refused for reserved names that are in nothing's way.
     """
     settings = read_settings(entries)
     with Place("program"):
@@ -54,7 +54,8 @@ def load_program(
         externs.check(settings)
         program, field_lists, learn_lists = _read(raw, settings, externs)
         units = {name: externs.meters[name].type for name in externs.rated_meters(settings)}
-        _refuse_reserved_names(program)
+        if is_new or units or settings.digests or makes_copies(program, field_lists):
+            _refuse_reserved_names(program, raw.counter_arrays if is_new else ())
         program = rewrite_meters(program, units)
         if settings.digests:
             program = rewrite_digests(program, learn_lists, sorted(settings.digests))
@@ -119,8 +120,9 @@ def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[
     return lists
 
 
-def _refuse_reserved_names(program: Program) -> None:
+def _refuse_reserved_names(program: Program, counters: Iterable[schema.Array]) -> None:
     for name in (
+        *(counter.name for counter in counters),
         *program.headers,
         *program.arrays,
         *program.parser.states,
