@@ -26,6 +26,7 @@ class Stragglers:
         self._heard: dict[str, dict[tuple[int, str], Stuck]] = {}
         self._announced: dict[Generation, set[int | None]] = {}
         self._removed: dict[str, set[int]] = {}
+        self._committed: dict[str, Collection[int]] = {}
         self._serial = 0
         self._waited_ticks: dict[Generation, int] = {}
 
@@ -64,7 +65,9 @@ class Stragglers:
     def hear(self, word: Stuck) -> bool:
         """Passes it on over the links of all the deployment's generations. Says whether it was news."""
         held = [g for g in self._traffic.generations.values() if g.routes.deployment == word.deployment]
-        if not held:
+        committed = self._committed.get(word.deployment, ())
+        is_forgotten = word.generation < max(committed, default=0) and word.generation not in committed
+        if not held or is_forgotten:
             return False
         heard = self._heard.setdefault(word.deployment, {})
         known = heard.get((word.generation, word.switch))
@@ -100,7 +103,10 @@ class Stragglers:
         self._removed.setdefault(generation.routes.deployment, set()).add(generation.number)
 
     def keep_only(self, deployment: str, generations: Collection[int]) -> None:
-        """Forgets what was said of a deployment's other generations."""
+        """Forgets what was said of a deployment's other generations, though a neighbour may say it again."""
+        self._committed[deployment] = generations
+        if not generations:
+            del self._committed[deployment]
         heard = self._heard.pop(deployment, {})
         if kept := {key: word for key, word in heard.items() if word.generation in generations}:
             self._heard[deployment] = kept
