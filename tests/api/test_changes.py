@@ -4,6 +4,8 @@ import json
 from dataclasses import replace
 from types import SimpleNamespace
 
+import pytest
+
 from tasuki import p4
 from tasuki.client.changes import changes, changes_from_live
 from tests.support.cluster import deployment
@@ -71,3 +73,12 @@ def test_another_fan_out_or_p4info_is_a_change():
     present = with_program(RULES) | {"demand": [row]}
     assert planned(present, present | {"demand": [row | {"fan_out": 2}]}) == ["demand 1 → 2"]
     assert planned(present, present | {"p4info": 'pkg_info { arch: "v1model" }'}) == ["P4Info"]
+
+
+@pytest.mark.parametrize("keys", [{}, {"keep_entries": True}])
+def test_presets_of_0_are_a_change_from_none(keys):
+    zeroed = deployment(
+        100, entries={"register_entries": [{"register": "ingress.latest", "index": 0, "value": 0}]}, **keys
+    )
+    assert "presets of ingress.latest" in planned(deployment(100), zeroed)
+    assert planned(zeroed, zeroed) == []

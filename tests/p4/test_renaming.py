@@ -18,7 +18,13 @@ def program(calls: str) -> bytes:
             {"op": "assign", "parameters": [copy, {"type": "field", "value": ["h", source]}]},
             {"op": "modify_field_with_hash_based_offset", "parameters": hashing},
         ]
-        actions.append({"name": action, "id": number, "primitives": primitives})
+        actions.append(
+            {
+                "name": f"ingress.{action}" if action.isalpha() else f"line{action}",
+                "id": number,
+                "primitives": primitives,
+            }
+        )
         calculations.append({"name": name, "algo": "crc32_custom", "input": [copy]})
     return json.dumps({"actions": actions, "calculations": calculations}).encode()
 
@@ -30,6 +36,8 @@ def program(calls: str) -> bytes:
         ("Axs Ays Azs", "Bys Bzs", {0: 1, 1: 2}),  # One scratch field serves all.
         ("Axs Ays", "Ays Axs", {0: 1, 1: 0}),
         ("Axs Axs", "Bxs Bxs", {0: 0, 1: 1}),
+        ("1xs 2xt", "2xs 3xt", {0: 0, 1: 1}),  # A line has been added above.
+        ("1xs 2xs", "2xs 3xs", {0: 0, 1: 1}),
         ("Axs", "Byt", {0: 0}),
         ("Axs Axs Axs", "Axs Axs", {}),  # Nobody can tell which has gone.
     ],

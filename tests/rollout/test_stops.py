@@ -6,8 +6,10 @@ import pytest
 
 from tasuki.control import ledger
 from tasuki.errors import InputError, UnavailableError
+from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.rollout import (
     State,
+    accounts,
     intent,
     maintenance_progress,
     packet_counts,
@@ -16,6 +18,7 @@ from tasuki.rollout import (
     stopping,
     waiting_for,
 )
+from tasuki.rollout.totals import add_to_totals
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.simulator.tenants import MODEL
@@ -372,3 +375,15 @@ def test_the_packets_that_a_restore_loses_are_counted(restarted_port):
     send()
     lost, counted = lost_and_counted()
     assert lost <= counted <= lost + counted_before  # A rack's crash is counted by an upper bound.
+
+
+def test_earlier_drops_outside_the_routes_hide_none_of_them():
+    world = Scenario()
+    world.deploy("a", "x")
+    situation = world.situation.draft()
+    before = packet_counts(situation.state)["a"]
+    unclosed = before["entered"] - before["delivered"]
+    counts = {"entered": 50 - unclosed, "delivered": 40, "cpu_unread": 30, "endpoint_overload": 9}
+    add_to_totals(situation.state, "a", counts=counts | {"over_demand": 103, SHED_EXCESS: 100})
+    accounts.book_unclosed_routes(situation, replace(world.deployment("a"), has_unclosed_routes=True))
+    assert packet_counts(situation.state)["a"]["switch_failure"] == 7

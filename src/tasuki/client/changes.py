@@ -210,8 +210,9 @@ def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
             sign: Literal["-", "~"] = "-" if was and not now else "~"
             yield Change(sign, f"entries of {table}", f"{', '.join(details)}; {len(now):,} in all")
     for register in sorted({*old.presets, *new.presets}):
-        if old.presets.get(register, {}) != new.presets.get(register, {}):
-            yield Change("~", f"presets of {register}", "it starts afresh" if register in new.presets else "")
+        if old.presets.get(register) != new.presets.get(register):
+            detail = "it starts afresh" + ("" if register in old.presets else ", unless it began with these")
+            yield Change("~", f"presets of {register}", detail if register in new.presets else "")
 
 
 def _of_services(old: Service, new: Service) -> Iterator[Change]:

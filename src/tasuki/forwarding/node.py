@@ -11,7 +11,9 @@ from tasuki.forwarding.pages import Page
 TICK_S = 0.05
 """How often a node sends its registers' changes, and so how far a standby may trail the owner."""
 
-NOT_DROPS = ("entered", "replicated", "delivered")
+SHED_EXCESS = "shed_excess"
+"""Those of the packets counted as `over_demand` that never entered."""
+NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS)
 """All other counts in a report are of drops."""
 
 Preset = Mapping[int, bytes]

@@ -8,12 +8,17 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import replace
 
-from tasuki.forwarding import NO_DEPLOYMENT, NodeReport, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
+from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
+from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Deployment, Generation, State, Tally, Totals
 from tasuki.rollout.totals import add_to_totals, is_kept
+
+_OUTSIDE_THE_ROUTES = ("fabric_overload", "endpoint_overload", "host_unreachable", OVER_RATE, UNREAD)
+"""The drops of packets that never entered, or that count as delivered as well."""
 
 # Packets and counters
 
@@ -212,7 +217,8 @@ def book_unclosed_routes(situation: Situation, deployment: Deployment) -> None:
         return
     counts = packet_counts(situation.state)[deployment.id]
     went_in = counts["entered"] + counts["replicated"]
-    came_out = counts.total() - went_in
+    drops = sum(count for reason, count in counts.items() if reason not in (*NOT_DROPS, *_OUTSIDE_THE_ROUTES))
+    came_out = counts["delivered"] + drops - counts[SHED_EXCESS]
     if (lost := went_in - came_out) > 0:
         add_to_totals(situation.state, deployment.id, counts={"switch_failure": lost})
         situation.record(

@@ -23,6 +23,7 @@ from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
+from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
@@ -168,6 +169,8 @@ class Hosts:
                 totals[kind] += admitted[kind]
                 if shed[kind]:
                     self._machine.count_outside(self._deployments[vni], DROP_REASONS[kind], shed[kind])
+                    if kind is TrafficClass.BEYOND_DEMAND:
+                        self._machine.count_outside(self._deployments[vni], SHED_EXCESS, shed[kind])
                     self._policers[vni].limits[kind].has_shed = True
         self._measure_rates()
 

@@ -77,6 +77,7 @@ def _calls_in(document: Document) -> list[_Call]:
     calculations, calls = {each.name: each for each in raw.calculations}, {}
     for action in raw.actions:
         given: dict[str, str] = {}
+        own_name = action.name if "." in action.name else ""  # The others are p4c's, and named by their line.
         for primitive in action.primitives:
             operands = [each for each in primitive.parameters if isinstance(each, schema.Operand)]
             if primitive.op == "assign" and len(operands) == 2:
@@ -88,6 +89,6 @@ def _calls_in(document: Document) -> list[_Call]:
                     inputs = tuple(_NUMBER_OF_A_LOCAL.sub("'", given.get(each, each)) for each in fields)
                     target = repr(operands[0].value)
                     calls[calculation.name] = _Call(
-                        calculation.name, calculation.algo, action.name, inputs, target
+                        calculation.name, calculation.algo, own_name, inputs, target
                     )
     return [calls[name] for name in calculations if name in calls]
