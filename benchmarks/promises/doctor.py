@@ -230,7 +230,7 @@ def _mangle(record: Record) -> None:
 
 
 def _serve_first_version(record: Record) -> None:
-    for row in range(-1, -200, -1):
+    for row in range(0, len(record.received), 100):
         _, stream, flow = record.sent[record.received["serial"][row]]
         record.received["outcome"][row] = next(iter(record.setup["streams"][stream]["versions"].values()))[
             flow
@@ -617,7 +617,10 @@ def _lose_an_errand(errand: int) -> Lie:
         lost = _calm_errands(record, errand)[-1]
         record.notes["errand_arrival"].remove(lost)
         record.notes["errand_session"].append({"name": errands.METERED, "at": 0, "until": np.inf})
-        _clue(record, record.when(_first(record, "errand", serial=lost["serial"])["at"]))
+        at = _first(record, "errand", serial=lost["serial"])["at"]
+        # A breach names only its last few packets.
+        record.notes["errand"] = [n for n in record.notes["errand"] if n["at"] <= at or n["errand"] != errand]
+        _clue(record, record.when(at))
 
     return lie
 
