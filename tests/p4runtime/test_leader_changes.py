@@ -15,7 +15,7 @@ from tasuki.cluster import running_cluster
 from tasuki.wire.p4runtime import relay
 from tests.p4runtime.conftest import Switch
 from tests.support.cluster import FABRIC, Rig, running_rig
-from tests.support.p4runtime import INSERT, Controller, action, connected, exact, frame
+from tests.support.p4runtime import CPU_PORT, INSERT, Controller, action, connected, exact, frame
 from tests.support.programs.lab import Shape, route
 from tests.support.waiting import PATIENCE_S, eventually
 
@@ -101,3 +101,16 @@ def test_a_store_that_lacks_only_a_write_freezes_the_leader(tmp_path):
             answer = http.post("/v1/deployments/switch/entries", json={"insert": [route(2, 22)]})
         assert answer.status_code == 503
         eventually(lambda: client.cluster().frozen)
+
+
+@pytest.mark.xfail(reason="Packet-ins wait for 1 s, whoever keeps them waiting.")
+def test_packet_ins_outlast_a_leader_that_fetches_none_for_a_while(switch):
+    controller, leader = switch.primary(), switch.rig.client.cluster().leader
+    controller.write((INSERT, exact("hosts", 9, action("forward", CPU_PORT))))
+    switch.rig.cluster.signal(signal.SIGSTOP, leader)
+    switch.send(frame(9), 5)
+    time.sleep(2)
+    switch.rig.cluster.signal(signal.SIGCONT, leader)
+    eventually(lambda: switch.rig.client.deployment(switch.name).delivered == 5)
+    time.sleep(2)  # Drops are reported after deliveries.
+    assert not switch.rig.client.deployment(switch.name).drops

@@ -96,6 +96,14 @@ def test_an_invitation_brings_the_rules_for_senders_that_the_endpoint_has_missed
     assert cluster.wiring.processes[endpoint].machine.invited_senders() == (rule,)
 
 
+@pytest.mark.xfail(
+    reason="The last routes leave those switches out, and only a leader lays others.", strict=True
+)
+def test_a_rack_whose_switches_wake_carries_traffic_with_no_leader():
+    cluster, nodes = cluster_with_silent_uplinks(0)
+    assert all(packet.delivered for packet in wake_with_no_leader(cluster, nodes, sending_s=2))
+
+
 @each_end
 def test_packets_for_a_rack_whose_switches_wake_outlast_any_time_with_no_leader(rack):
     cluster, nodes = cluster_with_silent_uplinks(rack)
