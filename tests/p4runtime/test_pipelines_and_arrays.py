@@ -16,7 +16,7 @@ from tests.p4runtime.test_keeping import rates, submit
 from tests.p4runtime.test_truthfulness import HOST, cell, hits, own_key, with_key
 from tests.support import externs
 from tests.support.cluster import RACKS
-from tests.support.p4runtime import INSERT, MODIFY, PROGRAM, Set, document, exact, frame, number
+from tests.support.p4runtime import IDS, INSERT, MODIFY, PROGRAM, Set, document, exact, frame, number
 from tests.support.waiting import eventually
 
 
@@ -176,6 +176,49 @@ def test_a_commit_does_not_clear_what_its_own_version_has_counted(switch):
         commit.result()
     eventually(lambda: not client.counters(switch.name).unreachable)
     assert hits(controller) == 1
+
+
+def test_a_commit_counts_just_the_packets_that_meet_its_version(switch):
+    """The new version has no rows, and so drops them."""
+    controller = switch.primary()
+    controller.write((INSERT, HOST))
+    with ThreadPoolExecutor() as pool:
+        commit = pool.submit(controller.set_pipeline)
+        sent = 0
+        while not commit.done() or sent < 10:
+            switch.send(frame(1))
+            sent += 1
+            time.sleep(0.005)
+        commit.result()
+    switch.send(frame(1))
+
+    def met_the_new_one() -> int:
+        now = switch.rig.client.deployment(switch.name)
+        return now.delivered + sum(now.drops.values()) == sent + 1 and sum(now.drops.values())
+
+    expected = eventually(met_the_new_one)
+    (seen,) = controller.read(p4r.CounterEntry(counter_id=IDS["seen"], index={"index": 0}))
+    assert seen.data.packet_count == expected
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_an_edit_that_keeps_a_saved_versions_entries_keeps_its_counts(switch, is_undone):
+    def counts() -> list[int]:
+        found = controller.read(
+            *(p4r.CounterEntry(counter_id=IDS["seen"], index={"index": n}) for n in (0, 1))
+        )
+        return [each.data.packet_count for each in found]
+
+    controller = switch.primary()
+    controller.write((INSERT, HOST))
+    switch.mark_of(frame(1))
+    controller.set_pipeline(Set.VERIFY_AND_SAVE)
+    nine = p4r.CounterEntry(counter_id=IDS["seen"], index={"index": 1}, data={"packet_count": 9})
+    assert controller.write((INSERT, HOST), (MODIFY, nine)) == ["OK"] * 2
+    if is_undone:
+        switch.rig.client.restore(switch.name, 1)
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
+    assert counts() == ([1, 0] if is_undone else [0, 9])
 
 
 def test_counts_go_on_through_the_edits_after_a_commit_and_can_be_set(switch):

@@ -1,5 +1,6 @@
 """A write is made to the entries of a version that still serves too, which has rows of its own."""
 
+import json
 from dataclasses import replace
 
 from tasuki import p4
@@ -75,3 +76,27 @@ def test_a_row_is_refused_if_the_member_that_it_brings_does_not_fit_the_serving_
 
     list(decide())
     assert "does not fit version 1" in outcomes[0].message and not transaction.changes()
+
+
+def test_a_rated_row_fits_a_smaller_table_whatever_cell_it_has_in_the_latest():
+    def schema_of(size: int) -> Schema:
+        document = json.loads(externs.PROGRAM)
+        for table in document["pipelines"][0]["tables"]:
+            table["max_size"] = size if table["name"] == "ingress.hosts" else table["max_size"]
+        named = json.dumps({"meter_entries": [{"meter": "ingress.host_rates"}]}).encode()
+        return Schema.of(p4.load_program(json.dumps(document).encode(), named), [])
+
+    def rated(address: int) -> TableEntry:
+        match, calls = (p4.Masked(address, (1 << 48) - 1),), (p4.Call("ingress.known", (0,)),)
+        return TableEntry("ingress.hosts", match, calls=calls, meter_config=p4.MeterConfig(0, 1, 0, 2))
+
+    large, latest = schema_of(64), Contents()
+    write(large, [latest], *((INSERT, rated(address)) for address in range(63)))
+    coming = Version("coming", schema_of(2), 2, Contents())
+    transaction, outcomes = JointTransaction(Version("", large, 1, latest), [coming]), []
+
+    def decide():
+        outcomes.append((yield from transaction.apply(large.check(Update(INSERT, rated(99))), 99)))
+
+    list(decide())
+    assert outcomes == [None]

@@ -124,8 +124,9 @@ def compile_version(
     program, entries, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
     shapes = [shape for segment in result.segments for shape in segment.registers]
-    registers = {shape: _register(job, shape, entries.presets.get(shape.name)) for shape in shapes}
-    unused = _unused_registers(job, program, entries, shapes)
+    heir = _as_heir(job, kept)
+    registers = {shape: _register(heir, shape, entries.presets.get(shape.name)) for shape in shapes}
+    unused = _unused_registers(heir, program, entries, shapes)
     if refusal := _refuse_if_too_large(unused):
         return refusal
     kept_presets = _earlier_presets(job, blobs, {register.id for register in (*registers.values(), *unused)})
@@ -162,7 +163,7 @@ def compile_version(
         unused_registers=unused,
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_bits=packet_out_bits(program, request.p4info) if request.service.cpu_port else None,
-        counter_epoch=_counter_epoch(job),
+        counter_epoch=_counter_epoch(heir),
         zeroed_registers=_zeroed_registers(job, (*registers.values(), *unused), entries),
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
@@ -306,6 +307,14 @@ def _may_be_zeroed(build: Build, register: Register) -> bool:
 def _zeroed_registers(job: CompileJob, registers: Iterable[Register], entries: Entries) -> tuple[str, ...]:
     earlier = {each for build in job.earlier for each in build.zeroed_registers}
     return tuple(each.id for each in registers if each.id in earlier or entries.presets.get(each.name) == {})
+
+
+def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
+    """Leave out the builds whose cells a held version clears, for one that goes on from that version."""
+    if kept and kept.follows_the_latest and job.earlier:
+        epoch = job.earlier[-1].counter_epoch
+        return replace(job, earlier=tuple(build for build in job.earlier if build.counter_epoch == epoch))
+    return job
 
 
 def _counter_epoch(job: CompileJob) -> int:

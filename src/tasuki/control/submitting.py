@@ -153,6 +153,7 @@ class _Edit:
         start = await entries.keep(self.known, schema, dry=self.dry, restored=restored)
         if isinstance(start, list):
             return start
+        start = replace(start, kept=replace(start.kept, follows_the_latest=self.submission.restores is None))
         if not self.dry:
             entries.release_writes(self.known)
             document = replace(document, revise=partial(self._with_clones_kept, schema))

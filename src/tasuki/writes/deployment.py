@@ -104,6 +104,8 @@ class Kept:
     lineage: int
     catalog: bytes | None
     clones: frozenset[str] = frozenset()
+    follows_the_latest: bool = False
+    """It is no undo, and goes on from the latest version even if a pause holds that back."""
 
 
 @dataclass(frozen=True, slots=True)

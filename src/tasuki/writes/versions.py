@@ -18,6 +18,7 @@ from tasuki.entries import (
 from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in
+from tasuki.p4 import RATES_PREFIX
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
@@ -247,11 +248,19 @@ class JointTransaction:
             for version in self._others:
                 if (
                     value
+                    and not self._has_cells_of_its_own(version, space)
                     and version.contents.get(space, key)
                     and (rejection := self._why_unfit(version, space, key, value))
                 ):
                     return rejection
         return None
+
+    def _has_cells_of_its_own(self, version: Version, space: Space) -> bool:
+        """Say whether a space has a direct meter's rates, which another lineage has put in other cells."""
+        if version.lineage == self._latest.lineage or not space.name.startswith(RATES_PREFIX):
+            return False
+        schemas = version.schema, self._latest.schema
+        return all(any(t.rates_table == space.name for t in each.tables.values()) for each in schemas)
 
     def _with_other_rows(self, space: Space) -> dict[int, Version]:
         """Find, by lineage, the versions in which a row's key would name some other row, or a const one."""
