@@ -97,6 +97,21 @@ def test_a_version_number_that_a_restore_brings_round_again_gets_another_counter
     assert [_counter_epoch(replace(job, new_counter_epoch=serial)) for serial in (40, 90)] == [40, 90]
 
 
+@pytest.mark.parametrize("is_paused", [True, False])
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_version_that_is_split_again_keeps_its_own_counter_epoch(version, is_paused):
+    request = read_request("a", json.dumps(deployment(10)).encode())
+    limits, first = first_limits(Network(FABRIC), request.service), compiled(deployment(10))
+    saving = CompileJob("a@0", "a", 2, request.digest, limits, (first.build,), 0.2, clears_arrays=True)
+    saved = compile_version(replace(saving, new_counter_epoch=40), request, first.blobs, Segment)
+    builds = first.build, saved.build
+    own = builds[version - 1]
+    job = CompileJob("a@0", "a", version, request.digest, limits, builds, 0.2, is_paused=is_paused)
+    job = replace(job, own_counter_epoch=own.counter_epoch)
+    again = compile_version(job, request, first.blobs | saved.blobs, Segment).build
+    assert (again.counter_epoch, again.registers) == (own.counter_epoch, own.registers)
+
+
 def test_undoing_held_presets_keeps_the_register():
     serving = compiled(deployment(10))
     held = compiled(preset(deployment(10), 5), serving)

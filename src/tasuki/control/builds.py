@@ -310,11 +310,11 @@ def _zeroed_registers(job: CompileJob, registers: Iterable[Register], entries: E
 
 
 def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
-    """Leave out the builds whose cells a held version clears, for one that goes on from that version."""
-    if kept and kept.follows_the_latest and job.earlier:
+    """Leave out the builds on the other side of a clearing, where it is known on which side this one is."""
+    epoch = job.own_counter_epoch
+    if epoch is None and kept and kept.follows_the_latest and job.earlier:
         epoch = job.earlier[-1].counter_epoch
-        return replace(job, earlier=tuple(build for build in job.earlier if build.counter_epoch == epoch))
-    return job
+    return replace(job, earlier=tuple(each for each in job.earlier if epoch in (None, each.counter_epoch)))
 
 
 def _counter_epoch(job: CompileJob) -> int:

@@ -365,7 +365,9 @@ class Admission:
     def compile_job(self, subject: Subject, limits: Limits, search_s: float) -> CompileJob:
         state = self._now().state
         known = state.deployments.get(subject.deployment)
-        earlier = tuple(release.build for release in state.releases_of(known)) if known else ()
+        releases = state.releases_of(known) if known else []
+        earlier = tuple(release.build for release in releases)
+        own_epochs = (each.build.counter_epoch for each in releases if each.version == subject.version)
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
@@ -374,6 +376,7 @@ class Admission:
             is_paused=known is not None and known.paused,
             clears_arrays=subject.clears_arrays,
             new_counter_epoch=state.serial if subject.clears_arrays else 0,
+            own_counter_epoch=next(own_epochs, None),
         )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:

@@ -66,6 +66,8 @@ class CompileJob:
     clears_arrays: bool = False
     new_counter_epoch: int = 0
     """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
+    own_counter_epoch: int | None = None
+    """That of the version, if it has been compiled before."""
 
 
 @dataclass(frozen=True, slots=True)
