@@ -110,13 +110,17 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
+- [A frame that grew too large got no ICMP as its rack restarted](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
+- [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
+- [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
+- [Packet-ins expire while no leader fetches them](bug-packet-ins-expire-between-two-terms.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
@@ -249,6 +253,8 @@ Some of these name a part that is still open.
 - [A resume beside an edit erased a register](bug-a-resume-beside-an-edit-erased-a-register.md)
 - [A row that named a held version's member was confirmed, and packets did not meet it](bug-a-held-member-did-not-fit-the-serving-version.md)
 - [A row that was written again timed out early](bug-a-rewritten-row-timed-out-early.md)
+- [A row with rates was refused while its table was being made smaller](bug-a-rated-row-was-refused-while-its-table-shrank.md)
+- [A saved version that was split again kept the old counts](bug-a-saved-version-split-again-kept-old-counts.md)
 - [A segment passed the limit on work](bug-a-segment-passed-the-limit-on-work.md)
 - [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
 - [A silent peer delayed the news that nodes were down](bug-a-silent-peer-delayed-news-of-nodes.md)
@@ -279,6 +285,7 @@ Some of these name a part that is still open.
 - [A table with a direct meter could not shrink round its rows](bug-a-metered-table-could-not-shrink.md)
 - [A tenant that was added again was given its predecessor's answer to a write](bug-tenant-inherited-write-receipts.md)
 - [A tenant who kept editing held a drain](bug-a-tenant-who-kept-editing-held-a-drain.md)
+- [A tenant's P4Info multiplied the leader's work, and deposed it](bug-a-p4info-multiplied-the-leaders-work.md)
 - [A tenant's own reads could end its stream](bug-a-read-rate-ended-a-stream.md)
 - [A test of collection raced the news of a death](bug-a-test-of-collection-raced-the-news-of-a-death.md)
 - [A trace answered 503 when a flip overtook it](bug-a-trace-failed-when-a-flip-overtook-it.md)
@@ -303,6 +310,7 @@ Some of these name a part that is still open.
 - [After an upgrade, a sweep wiped the direct counts of live rows](bug-a-sweep-wiped-an-old-builds-counts.md)
 - [An answered write was not live in a partition](bug-an-answered-write-was-not-live-in-a-partition.md)
 - [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
+- [An edit after `VERIFY_AND_SAVE` lost a counter's write, and brought cleared counts back](bug-an-edit-after-a-save-lost-a-counters-write.md)
 - [An edit and a quick undo sent acknowledged digests again](bug-an-undo-sent-old-digests-again.md)
 - [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
 - [An edit of entries waited 30 s for a spare copy](bug-an-edit-of-entries-waited-for-a-spare.md)
@@ -321,6 +329,7 @@ Some of these name a part that is still open.
 - [An idle rack's death counted delivered packets as lost](bug-an-idle-racks-death-counted-delivered-packets.md)
 - [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)
 - [An old split outlived its mending](bug-an-old-split-outlived-its-mending.md)
+- [An old word of stuck packets held a port back for 2 s](bug-an-old-word-of-stuck-packets-held-a-port.md)
 - [An undo brought a deleted deployment back](bug-an-undo-revived-a-deleted-deployment.md)
 - [An undo brought back rows that its version never had](bug-an-undo-brought-back-deleted-rows.md)
 - [An undo discarded every write once a meter had rates](bug-an-undo-dropped-a-controllers-rows.md)
@@ -350,9 +359,11 @@ Some of these name a part that is still open.
 - [Digests that were being gathered were lost at any bid](bug-gathered-digests-were-lost-at-a-bid.md)
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
+- [Earlier drops hid the packets that a restore lost](bug-earlier-drops-hid-what-a-restore-lost.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
+- [Idle rows with many keys held up a neighbour's writes](bug-idle-rows-stalled-the-leader.md)
 - [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)
 - [In a partition, owner and standby both ran](bug-both-holders-ran-in-a-partition.md)
 - [Listed rows did not come in the order in which they win](bug-listed-rows-changed-their-order.md)
@@ -384,6 +395,7 @@ Some of these name a part that is still open.
 - [Others' waves starved a flip, and got its release placed again](bug-waves-starved-a-flip.md)
 - [Over P4Runtime, an entry for a masked key never matched](bug-a-masked-key-never-matched.md)
 - [Packet-ins on their way to a controller were lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
+- [Packet-outs that repeated a field held up a neighbour's writes](bug-packet-outs-stalled-the-leader.md)
 - [Packet-outs vanished when the leader changed](bug-packet-outs-vanished-with-the-leader.md)
 - [Packets that waited on a switch were passed by later ones](bug-a-fence-in-a-flip-reorders-a-flow.md)
 - [Packets waited on a switch that had no way on, and were lost there](bug-packets-waited-on-a-switch-with-no-way-on.md)
@@ -439,6 +451,7 @@ Some of these name a part that is still open.
 - [`VERIFY_AND_COMMIT` wiped what its own version had counted](bug-a-commit-wiped-its-own-counts.md)
 - [`VERIFY_AND_SAVE` and `COMMIT` kept registers and counters](bug-a-saved-config-kept-the-old-state.md)
 - [`apply --force` did not heal a damaged split or bank](bug-apply-does-not-heal.md)
+- [`plan` said "no change" of a preset of 0 that emptied a register](bug-plan-hid-a-preset-of-0.md)
 - [`plan` said "no change" of another `fan_out` or P4Info](bug-plan-hid-fan-out-and-p4info.md)
 - [`plan` said "no change" of edits that changed packets, or failed on a sound file](bug-plan-hides-changes.md)
 - [`registers` and `trace` read a register as empty behind a held edit](bug-registers-read-empty-behind-held-edit.md)

@@ -15,7 +15,7 @@ get entries of their own, with a rank (`place/routes/pickups.py`), and a `Delive
 **What lost.** To mark a `Close` that follows a dead source needs no flood. But only a leader could then say that nothing was left behind, so every
 repair would have delayed its packets, and a flip with no leader by 2 s.
 
-**What is left.** [Two gaps](bug-stuck-packets-can-meet-a-register-late.md) are open. The waits are bounded, [as they must be](bug-a-stall-in-a-flip-reordered-a-flow.md). Where the entries would take over half of what a
+**What is left.** [Some gaps](bug-stuck-packets-can-meet-a-register-late.md) are open. The waits are bounded, [as they must be](bug-a-stall-in-a-flip-reordered-a-flow.md). Where the entries would take over half of what a
 switch has for the generation, resumed packets share the others', as before. A rack that returns by invitation waits for no stuck packets.
 
 In 60 runs of `tests.simulator --paths`, each with several failures, three then still had a packet out of order, where 19 of 50 had before. In each, a backup or a

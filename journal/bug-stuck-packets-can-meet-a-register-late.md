@@ -2,20 +2,28 @@
 
 A review of [the fix for their order](bug-a-fence-in-a-flip-reorders-a-flow.md) found these gaps. In each, nothing is lost and `register_losses` does not rise.
 
-**In a flip.** A switch ahead of a register's owner is fenced just as a flip leaves it. The port holds the new routes' packets, but the owner has run them by then.
-For it to wait, the resumed packets of a *third* generation would have to run ahead of the second's, and every rule of hand-overs has the older generation go first.
-That was not tried.
+**In a flip: mended.** A switch ahead of a register's owner was paused for 1.5 s just as a flip left it. In about half of the edits, some 240 later packets met the register first:
+the port held the new routes' packets, but the owner had run them by then.
 
-**Behind a link that is taken for dead.** Packets wait on a leaf whose link has broken, and new routes take later ones by the other leaf. While that link is only in
-hold-down, the ports now wait: in a real cluster, 11 of 18 pauses of the only spine had reordered a flow. Once a probe of the link has failed they do not, since it may be
-out for good, and every flow would stand still for it. If it heals before the packets are swept, they follow later ones.
+Now an owner that is about to begin holds its packets while older ones, which have no port yet, are stuck. It cannot let those go first in the next generation, since
+every rule of hand-overs has the older generation go first. So the leader lays a `Resume` for the owner's packets too, with a higher rank, and the owner then *gives way*:
+it buffers them unrun. With no such route it runs them itself, so the wait costs no packet. The same case then showed in none of 8 edits.
 
-**Within one set of routes.** A backup, or a hop that returns, takes later packets at once, while earlier ones are inside a silent switch or stuck behind
-another hop. A backup that waited would stop every flow at each failure, until a leader had looked.
+**Behind a link that is taken for dead: mended.** Packets wait on a leaf whose link has broken, and new routes took later ones by the other leaf. In a real cluster, 11 of 18
+pauses of the only spine had reordered a flow. The ports wait while that link is in hold-down. If the stuck packets still have a register ahead, the ports now also wait
+once it is taken for dead, or for a silent switch. By the end of that wait a leader has resumed the packets, or dropped them. In the simulator, cuts of 1.4 to 3.2 s had all
+reordered a flow at its register, and none of 1 to 5.8 s does now.
 
-**Test.** The last two of `tests/forwarding/test_order.py` and of `tests/rollout/test_order.py`, which are expected to fail.
+**What is open.**
+- Within one set of routes, a backup or a hop that returns takes later packets at once, while earlier ones are inside a silent switch or stuck behind
+  another hop. A backup that waited would stop every flow at each failure, until a leader had looked.
+- Each wait ends after 2 s. Stuck packets outlast it if there is no leader, or their switch is out of its reach, or they wait for a switch that is being reprogrammed.
+  So they do if an owner has waited for them in a flip and the next routes have no way for them either.
 
-**Cost** of the part that is mended. A deployment's ports stand still until the hold-down ends, which takes about 0.5 s, and for 2 s at most in one generation.
-Stored: `Wait.holds_ports`. Protocol: `awaited_resumes` in routes.
+**Test.** `…meet_their_register_first` in `tests/forwarding/test_order.py`, and in `tests/rollout/test_order.py` the first and the last.
+`test_a_backup_does_not_take_later_packets_to_a_register_ahead_of_those_on_a_switch` is expected to fail.
+
+**Cost.** After such failures a deployment's ports, or its registers' owners, stand still for up to 2 s in one generation, and so do a controller's writes to those registers.
+The repair takes more route entries. Stored: `Wait.holds_ports`. Protocol: `awaited_resumes` in routes.
 
 **Found by.** A review of the fixes for order.

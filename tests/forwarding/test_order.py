@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, UNRUN, Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
@@ -327,7 +327,6 @@ def test_a_backup_does_not_take_later_packets_to_a_register_ahead_of_those_on_a_
     assert scene.counts_are_exact()
 
 
-@pytest.mark.xfail(reason="An owner does not wait for packets that a flip has left on a switch.", strict=True)
 def test_packets_that_a_flip_leaves_on_a_switch_meet_their_register_first():
     def with_a_register(generation, leaf):
         graph = Graph(generation, registers=(COUNT,))
@@ -347,6 +346,8 @@ def test_packets_that_a_flip_leaves_on_a_switch_meet_their_register_first():
     third = with_a_register(3, "c")
     late = third.add("b", Run(0, 1, rank=(1, 0)), {2: (third.add("east", Deliver(2, rank=(1, 0))),)})
     third.add("a", Resume(1, 0, 0), {0: (third.add("d", Forward(), {0: (late,)}),)})
+    held = third.add("b", Run(0, 1, rank=(2, 0)), {2: (third.add("east", Deliver(2, rank=(2, 0))),)})
+    third.add("b", Resume(2, 0, UNRUN), {0: (third.add("d", Forward(), {0: (held,)}),)})
     scene.prepare(third.routes())
     scene.flip(third.routes())
     ticks(scene, 4)

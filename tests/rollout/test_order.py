@@ -30,15 +30,17 @@ def on_spines(cluster: Scenario, segments: str, **options) -> None:
 
 def is_in_order(cluster: Scenario, first: int) -> bool:
     sent = [id(packet) for packet in cluster.promises.packets[first:]]
-    return [id(packet) for packet in cluster.promises.arrivals if id(packet) in sent] == sent
+    orders = cluster.promises.arrivals, *cluster.promises.met.values()
+    return all([id(packet) for packet in order if id(packet) in sent] == sent for order in orders)
 
 
-def test_a_host_that_is_fenced_as_a_flip_leaves_it_reorders_no_flow():
+@pytest.mark.parametrize(("old", "new"), [("x", "y"), ("xR", "yR"), ("xRS", "yRS")])
+def test_a_host_that_is_fenced_as_a_flip_leaves_it_reorders_no_flow(old, new):
     cluster = Scenario(small_clos(spines=4))
-    on_spines(cluster, "x", copies=1)
+    on_spines(cluster, old, copies=1)
     cluster.settle()
-    [[host]] = cluster.leader.state.current("a").hosts
-    on_spines(cluster, "y", copies=1)
+    [host] = cluster.leader.state.current("a").hosts[0]
+    on_spines(cluster, new, copies=1)
     target = cluster.deployment("a").target
     cluster.until(lambda: (pending := cluster.leader.state.pending("a")) and pending.release == target)
     with cluster.stalled():
@@ -89,6 +91,6 @@ def test_later_packets_do_not_go_round_those_that_wait_for_a_hold_down_to_end():
     assert leaf_cut_from_the_only_spine(cut_s=1.4)
 
 
-@pytest.mark.xfail(reason="Ports do not wait for a link that is taken for dead.")
-def test_nor_those_whose_link_was_taken_for_dead():
-    assert leaf_cut_from_the_only_spine(cut_s=2.5)
+@pytest.mark.parametrize("cut_s", [2.0, 2.5, 3.0])
+def test_nor_those_whose_link_was_taken_for_dead(cut_s):
+    assert leaf_cut_from_the_only_spine(cut_s=cut_s)

@@ -77,6 +77,7 @@ class Promises:
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
         self.seen: dict[str, list[int]] = defaultdict(list)
+        self.met: dict[str, list[Packet]] = defaultdict(list)
         self.killed_boots: set[str] = set()
         self.taken_for_dead: set[str] = set()
         self.may_drop: set[str] = set()  # Deployments that a drain has cut off, with the operator's leave.
@@ -115,6 +116,7 @@ class Promises:
         packet.trail.append((binding.segment, binding.bank))
         for register in binding.registers:
             self.seen[register.id].append(cells[register.name].add_one("packets"))
+            self.met[register.id].append(packet)
         return packet.to_port if self._segments[binding.segment][1] else 0, frame, 0
 
     def delivered(self, port: Port, frame: bytes) -> None:

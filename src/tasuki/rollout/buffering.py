@@ -159,7 +159,8 @@ def _is_resumed(situation: Situation, generation: Generation, group: _Group) -> 
 
 def pickups(situation: Situation, deployment: str, release: Release) -> tuple[PickUp, ...]:
     """List what a new generation should resume. Groups that are empty for now count too."""
-    state, found = situation.state, []
+    state, is_any_stuck = situation.state, False
+    found: list[PickUp] = []
     for generation in state.generations_of(deployment):
         groups = list(_buffering(situation, generation))
         if generation is state.current(deployment):
@@ -167,15 +168,33 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             groups += _still_filling(situation, generation)
         begun = state.release(generation.release)
         distances = _Distances(generation)
-        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
+        behind = list(_owners_that_may_wait(situation, generation)) if is_any_stuck else []
+        for group in _not_resumed(situation, generation, dict.fromkeys(groups + behind)):
             goal = _goal(generation, group)
             action = generation.routing.entries[group.node][group.entry].action
             if group.node in situation.fabric.switches and not isinstance(action, Resume):
                 goal = replace(goal, rank=(*goal.rank, generation.number, distances.of(group)))
             can_finish = begun is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
-            found.append(PickUp(group.node, resume, goal if can_finish else None))
+            if can_finish or group in groups:
+                found.append(PickUp(group.node, resume, goal if can_finish else None))
+            is_any_stuck |= can_finish and isinstance(goal, Run) and bool(goal.rank)
     return tuple(found)
+
+
+def _owners_that_may_wait(situation: Situation, generation: Generation) -> Iterator[_Group]:
+    """Yield where a generation's owners would buffer the packets that they hold for an older one's."""
+    release = situation.state.release(generation.release)
+    if release is None or generation.stage is not Stage.COMMITTED:
+        return
+    for node in sorted({holders[0] for holders in generation.routing.holders.values()}):
+        if situation.reached(node, generation, Phase.CLOSED):
+            continue
+        for index, entry in enumerate(generation.routing.entries[node]):
+            if not (isinstance(run := entry.action, Run) and entry.sources) or run.standby:
+                continue
+            if release.chain.segments[run.segment].registers:
+                yield _Group(node, index, UNRUN)
 
 
 class _Distances:
@@ -266,8 +285,16 @@ def find_waits(
             )
             waits.append(dataclasses.replace(wait, holds_ports=is_brief))
         elif outlook.has_route_if_silent_wake(wait):
-            silent_waits.append(wait)
+            holds_ports = _resumes_on_a_switch(situation, routing, wait) and _has_registers_ahead(
+                release, wait
+            )
+            silent_waits.append(dataclasses.replace(wait, holds_ports=holds_ports))
     return tuple(waits), tuple(silent_waits)
+
+
+def _has_registers_ahead(release: Release, wait: Wait) -> bool:
+    ahead = release.chain.segments[wait.goal.segment :] if isinstance(wait.goal, Run) else ()
+    return any(segment.registers for segment in ahead)
 
 
 def _resumes_on_a_switch(situation: Situation, routing: Routing, wait: Wait) -> bool:

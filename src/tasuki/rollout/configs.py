@@ -241,9 +241,9 @@ def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[st
 def _resumers(fabric: Fabric, generation: Generation) -> frozenset[str]:
     """Return the switches where a generation has a route for packets that an earlier one has buffered.
 
-    So are those where the next will have one in a moment. Later packets would pass them meanwhile.
+    So are those where the next may have one in a moment. Later packets would pass them meanwhile.
     """
-    resumers = {wait.node for wait in generation.waits if wait.holds_ports}
+    resumers = {wait.node for wait in (*generation.waits, *generation.silent_waits) if wait.holds_ports}
     for switch in generation.routing.entries.keys() & fabric.switches.keys():
         for entry in generation.routing.entries[switch]:
             if isinstance(entry.action, Resume) and entry.groups.get(0):

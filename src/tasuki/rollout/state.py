@@ -245,7 +245,8 @@ class Stage(enum.Enum):
 class Wait:
     """A next-hop group with no hops that buffers its packets, and what is to happen to them next.
 
-    If it `holds_ports`, it is a switch's `Resume` whose packets lack only a link that is in hold-down.
+    If it `holds_ports`, it is a switch's `Resume` whose packets lack only a link in hold-down, or wait
+    for a silent switch or a dead link with a register still ahead of them.
     """
 
     node: str

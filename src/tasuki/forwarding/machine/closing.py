@@ -2,7 +2,17 @@
 
 from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Forward, Import, Ingress, Resume, Run
+from tasuki.forwarding.entries import (
+    TO_STANDBY,
+    UNRUN,
+    Deliver,
+    Export,
+    Forward,
+    Import,
+    Ingress,
+    Resume,
+    Run,
+)
 from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
@@ -40,6 +50,8 @@ class Closing:
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
         self._resuming: dict[Vertex, NoRoute] = {}
+        # The owners' entries that have yet to run a packet, and whether each has waited for stragglers.
+        self._yet_to_run: dict[Vertex, bool] = {}
 
     def wake(self, generation: Generation, held: Mapping[int, Generation]) -> None:
         """`held` are all the node's generations."""
@@ -62,10 +74,12 @@ class Closing:
         for vertex in generation.vertices:
             if isinstance(action := vertex.entry.action, Run):
                 vertex.holding = bool(vertex.registers)  # Until it is examined, and found to have its cells.
+                if vertex.is_owner:
+                    self._yet_to_run[vertex] = False
             elif isinstance(action, Deliver):
                 vertex.holding = self._must_wait(vertex)
             self._traffic.open(vertex)
-        self.examine(generation.vertices)
+        self.examine([*generation.vertices, *self._yet_to_run])
 
     def examine(self, vertices: Iterable[Vertex]) -> None:
         self.to_examine.update(dict.fromkeys(vertices))
@@ -181,6 +195,7 @@ class Closing:
         self.resume_wait_ticks.pop(vertex, None)
         self.firm_refusal_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)
+        self._yet_to_run.pop(vertex, None)
         self._resuming.pop(vertex, None)
         self.examine(self._resuming)
         is_delivery = isinstance(vertex.entry.action, Deliver)
@@ -204,6 +219,24 @@ class Closing:
             for other in self._registers.sharing(run)
             if not other.closed
         )
+
+    def _awaits_stragglers(self, run: Vertex) -> bool:
+        """Whether an owner that is ready to begin holds its packets for earlier ones on a switch.
+
+        It gives way as soon as a later generation has a route for its own.
+        """
+        if run not in self._yet_to_run:
+            return False
+        place = NoRoute(run, UNRUN)
+        if any(end == place and resume.entry.groups.get(0) for resume, end in self._resuming.items()):
+            run.gives_way = True
+        elif not (run.lacks_cells or run.is_deposed) and self.stragglers.are_ahead_of(run):
+            if not self._yet_to_run[run]:
+                self._yet_to_run[run], self.order_wait_ticks[run] = True, ORDER_WAIT_TICKS
+            if self.order_wait_ticks[run]:
+                return True
+        del self._yet_to_run[run]
+        return False
 
     def _allow_for_a_repair(self, closed: Vertex) -> None:
         """Starts the wait of a port's later packets afresh, if a `Deliver` has closed without stragglers."""
@@ -246,7 +279,7 @@ class Closing:
         if isinstance(vertex.entry.action, Run) and vertex.registers and vertex.deferred_from_s is None:
             self._review_cells(vertex, vertex.entry.action)
         may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
-        if may_go and vertex not in self.releasing:
+        if may_go and vertex not in self.releasing and not self._awaits_stragglers(vertex):
             self._traffic.release(vertex)
             if vertex.holding:
                 self.releasing[vertex] = None

@@ -35,6 +35,7 @@ class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`.
 
     A `Run` that `lacks_cells` buffers its packets, until it has them or a later generation takes over.
+    One that `gives_way` buffers them for a later generation, which runs them behind earlier ones.
     At both ends of a hand-over, `attempt` is the last repetition of it that is over. On a route of register
     writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
@@ -50,6 +51,7 @@ class Vertex:
         "entered_in",
         "entry",
         "generation",
+        "gives_way",
         "has_refused",
         "has_softened",
         "held",
@@ -74,7 +76,7 @@ class Vertex:
         self.holding = False
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
-        self.lacks_cells = False
+        self.lacks_cells = self.gives_way = False
         self.attempt = 0
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.break_before: int | None = None
@@ -115,6 +117,10 @@ class Vertex:
     def is_owner(self) -> bool:
         action = self.entry.action
         return isinstance(action, Run) and not action.standby and bool(self.registers)
+
+    @property
+    def buffers_unrun(self) -> bool:
+        return self.lacks_cells or self.gives_way
 
     @property
     def is_broken(self) -> bool:

@@ -156,7 +156,7 @@ class Registers:
         """A `Run` of this generation that would run a packet on these cells now, if there is one."""
         for user in self._arrays[register_id].users if register_id in self._arrays else ():
             is_waiting = user.holding and user.deferred_from_s is None
-            is_running = user.is_open and not (is_waiting or user.is_deposed or user.lacks_cells)
+            is_running = user.is_open and not (is_waiting or user.is_deposed or user.buffers_unrun)
             if is_running and user.generation.number == generation and isinstance(user.entry.action, Run):
                 return user
         return None

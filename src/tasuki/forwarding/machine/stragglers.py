@@ -4,6 +4,9 @@ A generation closes without such *stragglers*, since the hop that they wait for 
 floods that it has some, and again when it has none. By then the commit of any generation that has resumed
 them has gone ahead on every link, and that one has a `Deliver` of their own for them.
 
+A register's owner waits for them too. But generations use a register in order, so it cannot let a later one's
+`Run` go first. That generation resumes the owner's packets as well, with a higher rank.
+
 The nodes behind a silent switch give it up at about the time when those before it begin to buffer. So packets
 that only wait for a link are announced too, well before that.
 """
@@ -83,18 +86,20 @@ class Stragglers:
         for word in self._heard.get(deployment, {}).values():
             self._traffic.send(neighbour, word)
 
-    def are_ahead_of(self, delivery: Vertex) -> bool:
-        """Whether some generation has stragglers, which are older than an entry's packets.
+    def are_ahead_of(self, vertex: Vertex) -> bool:
+        """Whether some generation has stragglers, which are older than an entry's packets and may come to it.
 
+        Those that have a port have met every segment, so they do not count for a `Run`.
         An endpoint that was invited waits for none. It is back before any leader knows, who would drop them.
         """
-        generation, action = delivery.generation, delivery.entry.action
-        if generation.is_by_invitation or not isinstance(action, Deliver):
+        generation, action = vertex.generation, vertex.entry.action
+        if generation.is_by_invitation:
             return False
+        ports = (None, action.port) if isinstance(action, Deliver) else (None,)
         removed = self._removed.get(generation.routes.deployment, ())
         for word in self._heard.get(generation.routes.deployment, {}).values():
-            is_senior = word.generation not in removed and (word.generation,) < delivery.seniority
-            if is_senior and not word.ports.isdisjoint((None, action.port)):
+            is_senior = word.generation not in removed and (word.generation,) < vertex.seniority
+            if is_senior and not word.ports.isdisjoint(ports):
                 return True
         return False
 

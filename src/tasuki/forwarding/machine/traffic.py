@@ -176,7 +176,7 @@ class Traffic:
         sources = frozenset([RELEASED, *(self.links[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex, action)
-        elif vertex.holding or vertex.is_deposed or vertex.lacks_cells:
+        elif vertex.holding or vertex.is_deposed or vertex.buffers_unrun:
             self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_OWN + vertex.tag, vertex.tag)}))
         elif isinstance(action, Deliver):
             self.deliveries[_HOSTS + vertex.tag] = _port(vertex, action.port)
@@ -522,7 +522,7 @@ class Traffic:
                 self._hold(vertex, Batch(records, origins))
             elif vertex.is_deposed:
                 self._pass_to_standby(vertex, Batch(records, origins))
-            elif vertex.lacks_cells:
+            elif vertex.buffers_unrun:
                 self._resend(vertex, UNRUN, self._pieces(Batch(records, origins)))
             elif isinstance(action, Ingress):
                 self._count_out(vertex.tag, "too_big", packets)
