@@ -10,9 +10,8 @@ Then the packet does not see its flow's earlier writes, although nothing has cra
 **What keeps the new one strict.** Only a packet whose every path lacks the cells is excused. It must be counted, as all are. And the excuse is void if the register then
 starts from zero after all: the run fails with "flows waited for the cells, and then did without". Once all holders are killed, an empty copy is a path again.
 
-**Where it still asks too much.** It sees every switch's cells, and the leader does not. If a new owner is cut off before its hand-over has arrived, the old one still has the
-latest cells, and the check finds a path. The leader cannot tell that from a new owner that has got them and written, and waits. Seed 5100358 showed this in one of 500
-runs. To go back to the old owner on a guess would lose writes.
+**It also took a stale standby for a path**, since it compared only the epochs of cells. In seeds 5300190 and 5200111 a standby was paused, its owner wrote on and was cut off,
+and the standby woke first. It had 30 of 36 writes in one, and 2 of over 30 in the other. To deliver through it would lose those with no crash, so the leader was right to wait.
+A switch now does not count while it lacks writes that were made when it was out, and that a living switch has. One that merely trails its owner still counts.
 
-It also compares only the epochs of cells. In seed 5300190 a standby was paused, its owner was cut off a second later, and the standby woke first. The check finds a path
-through it, while the leader waits for the owner, which ran for that second alone. Three of about 1,350 seeds failed in these two ways. The check was not loosened for them.
+Seed 5100358 is [a bug of the system](bug-flows-wait-for-an-owner-that-never-got-its-cells.md), and the check still fails it.

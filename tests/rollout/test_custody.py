@@ -8,7 +8,9 @@ import pytest
 from tasuki.forwarding import Export, Phase
 from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail
+from tests.rollout.test_partitions import cut_off
 from tests.rollout.test_stops import restart_all, restore, start
 from tests.rollout.test_waits import reprogram, slow_cluster
 
@@ -237,6 +239,23 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     cluster.has_election = True
     expect_counting_to_go_on(cluster)
     assert not losses(cluster)
+
+
+@pytest.mark.xfail(reason="The leader does not learn that the hand-over never arrived.", strict=True)
+def test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_hand_over():
+    cluster = counting_cluster()
+    old, _ = holders(cluster)
+    cluster.change(intent.request_maintenance, "m", (old,), "operator", allow_drops=False)
+    cluster.until(
+        lambda: (new := cluster.leader.state.pending("a")) and old not in new.routing.holders[REGISTER]
+    )
+    pending = cluster.leader.state.pending("a")
+    new = pending.routing.holders[REGISTER][0]
+    cluster.until(lambda: cluster.leader.state.current("a").number == pending.number)
+    cut_off(cluster, {new})
+    cluster.wait(20)
+    assert cluster.wiring.processes[new].machine.stamp(REGISTER)[0] < 2 * pending.number
+    assert all_arrive(cluster)
 
 
 def test_a_switch_is_not_drained_while_only_it_has_the_cells():

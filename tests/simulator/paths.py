@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from tasuki.forwarding.messages import Stamp
 from tasuki.rollout import Release
 from tests.simulator.promises import NO_DROPS, Packet, expect
 from tests.simulator.tenants import ROOMY, Setting
@@ -31,6 +32,9 @@ class ReturningWorld(World):
         self._with_a_path: list[tuple[float, Packet]] = []
         # By register, how many packets it had counted when one first had no path but by an empty copy.
         self._waited_for: dict[str, int] = {}
+        # By register, its latest stamp. By switch and register, the last made while the switch was out.
+        self._stamps: dict[str, Stamp] = {}
+        self._missed: dict[tuple[str, str], Stamp] = {}
         self._releases: list[Release] = []
         # In each of the last ticks. A rebuilt copy gives a path as a node does that returns.
         self._serving: deque[dict[str, Release | None]] = deque(maxlen=round(GRACE_S / TICK_S))
@@ -71,6 +75,16 @@ class ReturningWorld(World):
         for _ in range(round(seconds / TICK_S)):
             self._note_releases()
             self.tick(happen)
+            self._note_missed_writes()
+
+    def _note_missed_writes(self) -> None:
+        machines = [process.machine for process in self.wiring.processes.values()]
+        for register in self.promises.seen:
+            latest = max(machine.stamp(register) for machine in machines)
+            if latest > self._stamps.get(register, latest):
+                out = (failure.node for failure in self._failures if self.now_s < failure.until_s)
+                self._missed.update({(node, register): latest for node in out})
+            self._stamps[register] = latest
 
     def _lose_the_leader(self) -> None:
         """It may also go on, or be followed by another soon."""
@@ -161,9 +175,17 @@ class ReturningWorld(World):
         return any(all(island & one_of for one_of in needs) for island in islands)
 
     def _with_the_cells(self, register: str) -> set[str]:
-        """Returns the living switches whose cells are of the latest epoch."""
-        epochs = {name: process.machine.stamp(register)[0] for name, process in self.wiring.processes.items()}
-        return {name for name, epoch in epochs.items() if epoch and epoch == max(epochs.values())}
+        """Returns the living switches whose cells are of the latest epoch.
+
+        One that lacks writes which were made while it was out does not count, if another switch has them.
+        """
+        stamps = {name: process.machine.stamp(register) for name, process in self.wiring.processes.items()}
+        latest, found = max(stamps.values()), set()
+        for name, stamp in stamps.items():
+            has_missed_writes = stamp < min(latest, self._missed.get((name, register), stamp))
+            if stamp[0] and stamp[0] == latest[0] and not has_missed_writes:
+                found.add(name)
+        return found
 
     def _has_loaded(self, switch: str, segment: str) -> bool:
         process = self.wiring.processes.get(switch)
