@@ -10,7 +10,7 @@ and p4c numbers local variables too.
 **Fix.** They follow the call of the same algorithm that has most in common with theirs: its action, its input and the field that it sets.
 Where that cannot be told they are left out, which gives a warning.
 
-A third tester found that p4c names its own actions by their line, so that a comment swapped two calls. Those names now count for nothing.
+A third tester found that p4c names its own actions by their line, so that a comment swapped two calls. Those names now count for nothing, and nor do the numbers of local variables that a call sets.
 
 **Test.** `test_a_kept_crc_follows_its_hash_when_p4c_numbers_that_anew` in `tests/p4runtime`, and `tests/p4/test_renaming.py`.
 

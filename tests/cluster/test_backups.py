@@ -305,8 +305,8 @@ def test_a_cluster_that_died_between_a_new_certificate_and_its_key_is_verified(t
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
 @pytest.mark.timeout(300)
 def test_a_stopped_cluster_on_several_machines_is_backed_up(tmp_path):
-    with running_machines(pods(2), tmp_path):
-        pass
+    with running_machines(pods(2), tmp_path):  # Two members are enough for it to come up.
+        eventually(lambda: all(any((tmp_path / name).glob("disks/*/**/*.wal")) for name in "abc"))
     here = ("--state", tmp_path / "a")
     with ExitStack() as stack:
         servers = []

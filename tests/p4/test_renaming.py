@@ -46,3 +46,11 @@ def test_parameters_follow_their_call(old, new, polynomials):
     crcs = {f"calc_{number}": CrcEntry(f"calc_{number}", number) for number in range(len(old.split()))}
     followed = follow_crcs(crcs, program(old), program(new))
     assert followed == {f"calc_{at}": CrcEntry(f"calc_{at}", number) for at, number in polynomials.items()}
+
+
+def test_locals_of_one_name_do_not_tell_calls_apart():
+    old, new = (
+        program(calls).replace(b'"u"', b'"t_0"').replace(b'"v"', b'"t_1"')
+        for calls in ("1xt 1xu 1xv", "1xt 1xu")
+    )
+    assert follow_crcs({"calc_1": CrcEntry("calc_1", 7)}, old, new) == {}

@@ -377,6 +377,15 @@ def test_the_packets_that_a_restore_loses_are_counted(restarted_port):
     assert lost <= counted <= lost + counted_before  # A rack's crash is counted by an upper bound.
 
 
+def test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_even_books():
+    world = Scenario()
+    world.deploy("a", "x")
+    saved = world.leader.state.draft()
+    add_to_totals(saved, "a", counts={"delivered": 400})
+    counts = packet_counts(restoring.restored(saved, world.fabric, after_serial=0, now_s=world.now_s))["a"]
+    assert counts["entered"] == counts["delivered"] >= 400
+
+
 def test_earlier_drops_outside_the_routes_hide_none_of_them():
     world = Scenario()
     world.deploy("a", "x")

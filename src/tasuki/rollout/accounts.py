@@ -208,6 +208,12 @@ def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict
     return counts
 
 
+def inside(counts: Counter[str]) -> int:
+    """Return how many of a deployment's packets have entered and not come out, by its counts."""
+    drops = sum(count for reason, count in counts.items() if reason not in (*NOT_DROPS, *_OUTSIDE_THE_ROUTES))
+    return counts["entered"] + counts["replicated"] - (counts["delivered"] + drops - counts[SHED_EXCESS])
+
+
 def book_unclosed_routes(situation: Situation, deployment: Deployment) -> None:
     """Count what was inside the routes that a restore ended, just before the next ones open.
 
@@ -215,11 +221,7 @@ def book_unclosed_routes(situation: Situation, deployment: Deployment) -> None:
     """
     if not deployment.has_unclosed_routes:
         return
-    counts = packet_counts(situation.state)[deployment.id]
-    went_in = counts["entered"] + counts["replicated"]
-    drops = sum(count for reason, count in counts.items() if reason not in (*NOT_DROPS, *_OUTSIDE_THE_ROUTES))
-    came_out = counts["delivered"] + drops - counts[SHED_EXCESS]
-    if (lost := went_in - came_out) > 0:
+    if (lost := inside(packet_counts(situation.state)[deployment.id])) > 0:
         add_to_totals(situation.state, deployment.id, counts={"switch_failure": lost})
         situation.record(
             "packets_lost", f"Up to {lost} packets were lost in the restore.", deployment=deployment.id

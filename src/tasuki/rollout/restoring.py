@@ -45,6 +45,12 @@ def restored(
         accounts.retire_node(state, node, now_s)
     if latest:
         _keep_packet_counts(state, latest, now_s)
+    for name, counts in accounts.packet_counts(state).items():
+        is_from_the_backup = name in state.deployments and not state.deployments[name].has_unclosed_routes
+        if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
+            add_to_totals(
+                state, name, counts={"entered": surplus}
+            )  # Its racks reported at different moments.
     for name, request in saved.maintenance.items():
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))

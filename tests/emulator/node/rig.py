@@ -81,7 +81,7 @@ def counting_segment(binding, cells, *, carried_bytes=0):
     return segment.bind(segment.load_bank(p4.Entries()), cells)
 
 
-def serve_alone(name, fabric, directory, routes, fence_s, installed):
+def serve_alone(name, fabric, directory, routes, fence_s, installed, ready):
     """The life of a node in a process of its own, which a test can freeze."""
 
     async def serve():
@@ -91,6 +91,8 @@ def serve_alone(name, fabric, directory, routes, fence_s, installed):
         await node.start()
         node.install(routes)
         installed.set()
+        await until(lambda: node.progress()[routes.generation].phase >= Phase.READY)
+        ready.set()
         await asyncio.Event().wait()
 
     asyncio.run(serve())
@@ -141,11 +143,12 @@ class Rig:
         for name in routes.keys() & self.nodes.keys():
             self.nodes[name].install(routes[name])
 
-    async def flip(self, routes):
-        """Installs a generation, and commits it by one write."""
+    async def flip(self, routes, is_ready_elsewhere=lambda: True):
+        """Installs a generation, and commits it by one write once every node is ready, as a leader does."""
         generation = routes["west"].generation
         self.install(routes)
         await self.reach(generation, Phase.READY)
+        await until(is_ready_elsewhere)
         self._committed += (generation,)
         self.nodes["east"].commit("tenant", self._committed)
         await self.reach(generation, Phase.AWAKE)

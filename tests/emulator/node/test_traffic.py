@@ -83,12 +83,12 @@ async def owner_apart(start_rig):
     """Switch b owns the register, and has a process of its own."""
     fence_s, spawn = 2, multiprocessing.get_context("spawn")
     rig = await start_rig(elsewhere={"b"}, fence_s=fence_s)
-    routes, installed = stateful(1, "b", deliver_to=rig.deliver_to), spawn.Event()
-    arguments = ("b", rig.fabric, rig.directory, routes["b"], fence_s, installed)
+    routes, installed, ready = stateful(1, "b", deliver_to=rig.deliver_to), spawn.Event(), spawn.Event()
+    arguments = ("b", rig.fabric, rig.directory, routes["b"], fence_s, installed, ready)
     (owner := spawn.Process(target=serve_alone, args=arguments)).start()
     try:
         await until(installed.is_set)
-        await rig.flip(routes)
+        await rig.flip(routes, ready.is_set)
         await rig.traffic(8)
         await until(lambda: len(rig.nodes["d"].cells(COUNT.id).nonzero()) == 8)
         rig.owner_pid, rig.fence_s = owner.pid, fence_s

@@ -27,7 +27,7 @@ _LIKENESSES = (
     (),
 )
 """What two calls of one algorithm may have in common, the most telling first."""
-_NUMBER_OF_A_LOCAL = re.compile(r"_\d+'")
+_NUMBER_OF_A_LOCAL = re.compile(r"(\['scalars', '[^'.]*?)(_\d+)*'")
 
 
 class _Hashes(Struct):
@@ -86,9 +86,13 @@ def _calls_in(document: Document) -> list[_Call]:
                 calculation = calculations.get(str(operand.value)) if operand.type == "calculation" else None
                 if calculation and calculation.name not in calls:
                     fields = (repr(each.value) for each in calculation.input)
-                    inputs = tuple(_NUMBER_OF_A_LOCAL.sub("'", given.get(each, each)) for each in fields)
-                    target = repr(operands[0].value)
+                    inputs = tuple(_unnumbered(given.get(each, each)) for each in fields)
+                    target = _unnumbered(repr(operands[0].value))
                     calls[calculation.name] = _Call(
                         calculation.name, calculation.algo, own_name, inputs, target
                     )
     return [calls[name] for name in calculations if name in calls]
+
+
+def _unnumbered(operand: str) -> str:
+    return _NUMBER_OF_A_LOCAL.sub(r"\1'", operand)
