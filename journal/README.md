@@ -266,6 +266,7 @@ Some of these name a part that is still open.
 - [A split mangled negative arguments](bug-a-split-mangled-negative-arguments.md)
 - [A stall in a flip reordered a flow](bug-a-stall-in-a-flip-reordered-a-flow.md)
 - [A standby replaced a silent owner though no packet could reach it](bug-a-standby-replaced-its-owner-in-vain.md)
+- [A standby that had been away in a flip stood in with old cells](bug-a-standby-stood-in-stale-after-a-flip.md)
 - [A standby that had been away stood in with old cells](bug-a-stale-standby-stood-in.md)
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)

@@ -110,6 +110,49 @@ def test_a_leader_does_not_replace_a_silent_owner_by_a_standby_that_has_missed_i
     expect_counting_to_go_on(cluster)
 
 
+def test_a_standby_that_fell_silent_in_a_flip_does_not_replace_an_owner_that_went_on():
+    cluster = counting_cluster()
+    owner, standby = holders(cluster)
+    assert cluster.submit("a", "X", entries="other", pps=1001) is None
+    cluster.until(lambda: cluster.leader.state.current("a").keepers)
+    assert holders(cluster) == (owner, standby)
+    pause(cluster, [standby])
+    with cluster.stalled():
+        cluster.wait(2)
+        rest(cluster, 0.5)
+        pause(cluster, [owner])
+        rest(cluster, 3)
+    rest(cluster, 2)
+    wake(cluster, standby)
+    cluster.wait(10)
+    wake(cluster, owner)
+    expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.parametrize("leader_first_s", [0, 1, 2])
+def test_a_standby_does_not_replace_an_owner_that_went_on_alone_unaware_of_a_commit(leader_first_s):
+    cluster = counting_cluster()
+    owner, standby = holders(cluster)
+    assert cluster.submit("a", "X", entries="other", pps=1001) is None
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        rest(cluster, 1)
+    cluster.leader.work()
+    assert cluster.leader.state.current("a").keepers
+    cluster.leader, cluster.has_election = None, False
+    pause(cluster, [standby])
+    cluster.wait(2)
+    rest(cluster, 0.5)
+    pause(cluster, [owner])
+    rest(cluster, 3)
+    cluster.has_election = True
+    cluster.wait(leader_first_s)
+    wake(cluster, standby)
+    cluster.wait(15)
+    wake(cluster, owner)
+    expect_counting_to_go_on(cluster)
+
+
 @pytest.mark.parametrize("is_leader_stalled", [True, False])
 def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_leader_stalled):
     cluster = Scenario(small_clos(pods=3))

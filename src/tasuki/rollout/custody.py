@@ -37,7 +37,7 @@ def replica_sets(situation: Situation, generation: Generation, register: str) ->
     Even a stale report will do, since a node never takes back that it has confirmed or taken over. A standby
     that is behind counts only once its owner has lost the cells.
     """
-    earlier = list(generation.keepers.get(register, ()))
+    earlier = list(_kept_sets(situation, generation, register))
     holders, number = generation.routing.holders.get(register), generation.number
     if not holders:
         return earlier
@@ -45,12 +45,12 @@ def replica_sets(situation: Situation, generation: Generation, register: str) ->
     reports = {node: progress for node in holders if (progress := situation.progress(node, generation))}
     confirmed = {node for node, progress in reports.items() if register in progress.confirmed}
     took_over = tuple(node for node, progress in reports.items() if register in progress.took_over)
+    is_behind = any(_is_behind(situation, generation, standby, register) for standby in standbys)
 
     if register not in generation.keepers or not confirmed.isdisjoint(standbys):
-        is_behind = any(_is_behind(situation, generation, standby, register) for standby in standbys)
         sets = ((owner,), standbys) if is_behind else (holders,)
         own = [ReplicaSet(switches, number, is_whole=True) for switches in sets]
-    elif earlier and earlier[0].switches == holders:
+    elif earlier and earlier[0].switches == holders and not is_behind:
         own, earlier = [replace(earlier[0], is_whole=earlier[0].is_whole or owner in confirmed)], earlier[1:]
     else:
         own = [ReplicaSet((owner,), number, is_whole=owner in confirmed)]
@@ -59,6 +59,24 @@ def replica_sets(situation: Situation, generation: Generation, register: str) ->
     if took_over:
         own.insert(0, ReplicaSet(took_over, number, is_whole=True))
     return [*own, *earlier]
+
+
+def _kept_sets(situation: Situation, generation: Generation, register: str) -> Iterator[ReplicaSet]:
+    """Yield a register's keepers, with a standby apart from its owner if it has fallen behind since.
+
+    An owner that has not heard of the commit goes on in its older generation.
+    """
+    for replicas in generation.keepers.get(register, ()):
+        owner, standbys = replicas.switches[:1], replicas.switches[1:]
+        is_behind = False
+        for older in situation.state.generations_of(generation.deployment):
+            is_meanwhile = replicas.generation <= older.number < generation.number
+            if is_meanwhile and older.routing.holders.get(register) == replicas.switches:
+                is_behind |= any(_is_behind(situation, older, standby, register) for standby in standbys)
+        if is_behind:
+            yield from (replace(replicas, switches=owner), replace(replicas, switches=standbys))
+        else:
+            yield replicas
 
 
 def _is_behind(situation: Situation, generation: Generation, standby: str, register: str) -> bool:

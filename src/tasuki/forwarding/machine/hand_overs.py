@@ -65,7 +65,12 @@ class HandOvers:
                     self._answer(vertex, repeat.attempt)
 
     def receive_cells(self, vertex: Vertex, writes: Writes) -> None:
-        """Takes cells that have come to a closed entry of a route of register writes."""
+        """Takes cells that have come to a closed entry of a route of register writes.
+
+        A whole copy shows that the route works. A standby must know that before it has cells to run on.
+        """
+        if writes.replace and vertex.generation.dead.isdisjoint(vertex.entry.sources):
+            self._standbys.note_break_before(vertex, None)
         if isinstance(vertex.entry.action, Forward):
             if writes.replace or vertex.hop_for_writes:
                 self._send_cells(vertex, writes)

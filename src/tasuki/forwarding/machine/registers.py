@@ -71,6 +71,8 @@ class _Array:
         self.register = register
         self.cells = cells
         self.stamp = UNUSED
+        # The highest stamp that an owner has flooded. It outlasts the generation in which that was.
+        self.heard_of = UNUSED
         self.users: list[Vertex] = []
         # The exports that have had all the cells, and now get the changes.
         self.followers: list[Vertex] = []
@@ -179,6 +181,7 @@ class Registers:
                 self._arrays[register.id] = self._new_array(register, saved)
             elif saved and register.id in vertex.generation.routes.obsolete_registers:
                 array.cells, array.stamp, array.followers, array.orders = saved, RESTORED, [], {}
+                array.heard_of = UNUSED
             self._arrays[register.id].users.append(vertex)
         return {array.register.name: array.cells for array in self._arrays_of(vertex)}
 
@@ -212,12 +215,13 @@ class Registers:
         """Whether a `Run` would meet other cells than the register's, if it were given packets.
 
         An owner needs every hand-over whole. A standby needs that and cells that an owner has had, or else
-        those of its own owner.
+        those of its own owner. To have missed an earlier generation's writes is as bad as a broken hand-over.
         """
         generation = run.generation
         broken = {register.id for vertex in generation.broken_hand_overs for register in vertex.registers}
         for array in self._arrays_of(run):
-            is_short = array.register.id in broken or (standby and array.stamp <= RESTORED)
+            has_missed = array.stamp < array.heard_of < (2 * generation.number, 0)
+            is_short = array.register.id in broken or (standby and (has_missed or array.stamp <= RESTORED))
             if is_short and array.register.id not in generation.confirmed:
                 return True
         return any(register.id in generation.behind for register in run.registers)
@@ -242,6 +246,10 @@ class Registers:
             if not (is_in_touch or all(end.finds_far_end_gone for end in ends)):
                 return True
         return False
+
+    def hear_of(self, register_id: str, stamp: Stamp) -> None:
+        if array := self._arrays.get(register_id):
+            array.heard_of = max(array.heard_of, stamp)
 
     def behind(self, generation: Generation) -> frozenset[str]:
         """Returns the registers of which this node is the standby, and lacks writes that it has heard of."""

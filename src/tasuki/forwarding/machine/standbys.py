@@ -126,6 +126,7 @@ class Standbys:
         if ahead.stamp <= generation.ahead.get(ahead.register, UNUSED):
             return
         generation.ahead[ahead.register] = ahead.stamp
+        self._registers.hear_of(ahead.register, ahead.stamp)
         for neighbour in generation.listeners():
             self._traffic.send(neighbour, ahead)
         self._closing.changed = True
