@@ -116,6 +116,8 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
+- [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
+- [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)

@@ -8,7 +8,7 @@ replication. [A standby that has missed writes](bug-a-stale-standby-stood-in.md)
 **What is left.**
 
 1. An owner runs packets until it notices a cut, which takes up to about a second if that is silent. If the standby then takes over, it lacks those writes.
-2. A leader makes an owner of the holder that it can reach. If that is the one that stopped, because the partition cut only its own links of the two routes, the other is still running.
+2. A leader makes an owner of the holder that it can reach. If that is the one that stopped, because the partition cut the two routes only at its own domain, the other is still running.
 3. Where no two routes share no switch, both holders go on as before, or one dead relay would stop the deployment.
 
 **Why the second and the third have no fix.** A machine without power, and one that is cut off, look the same from outside: silent. Take a cell that two flows share, and a partition with a holder and a flow on each side.

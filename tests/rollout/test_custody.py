@@ -9,7 +9,7 @@ from tasuki.forwarding import Export, Phase
 from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
-from tests.rollout.test_failures import fail
+from tests.rollout.test_failures import fail, lost_since
 from tests.rollout.test_partitions import cut_off
 from tests.rollout.test_stops import restart_all, restore, start
 from tests.rollout.test_waits import reprogram, slow_cluster
@@ -170,6 +170,22 @@ def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_lea
         cluster.wiring.cut.clear()
         cluster.wait(1)
     expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.xfail(reason="They wait for the writes that only the owner has.", strict=True)
+def test_flows_go_on_while_only_the_leader_can_reach_an_owner_that_is_ahead_of_its_standby():
+    cluster = counting_cluster()
+    owner, standby = holders(cluster)
+    pause(cluster, [standby])
+    with cluster.stalled():
+        cluster.wait(2)
+        cluster.fail_node(owner, "isolate", 90)
+        rest(cluster, 2)
+        wake(cluster, standby)
+    rest(cluster, 5)
+    first = len(cluster.promises.packets)
+    cluster.wait(10)
+    assert not lost_since(cluster, first)
 
 
 @pytest.mark.parametrize("later_s", [0, 0.6])

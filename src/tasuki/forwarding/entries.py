@@ -100,8 +100,9 @@ class Export(_Action, frozen=True):
     A hand-over waits only for earlier generations. With no registers it is a witness: it closes
     with the registers named in `witness_of`, and sends their cells only if their own route has broken.
 
-    On two routes to a standby that share no switch, `relays` is the number of switches between the ends.
-    Without it, owner and standby may both run once their routes have broken. See `machine/standbys.py`.
+    On two routes to a standby that share no switch, `relays` is how many of the switches between the ends
+    the owner must reach, to go on once both have broken. Without it, owner and standby may both run.
+    See `machine/standbys.py`.
     """
 
     registers: tuple[Register, ...]
@@ -114,7 +115,7 @@ class Import(_Action, frozen=True):
     """Applies a stream of cells. Until it closes, these registers may not be used here.
 
     If a hand-over closes with some of its stream missing, they may not be used in its generation at all.
-    `relays` is that of its `Export`.
+    `relays` is as in an `Export`, but for the standby, and counted from this end.
     """
 
     registers: tuple[Register, ...]

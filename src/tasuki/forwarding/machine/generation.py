@@ -129,12 +129,12 @@ class Vertex:
 
     @property
     def finds_far_end_gone(self) -> bool:
-        """Whether this is one end of a route to a standby, which is whole but for the other end's link."""
+        """Whether this is one end of a route to a standby, which has broken only near the other end."""
         match self.entry.action:
             case Export(relays=relays) if self.break_after is not None:
-                return relays in (None, self.break_after)
+                return relays is None or self.break_after >= relays
             case Import(relays=relays) if self.break_before is not None:
-                return relays in (None, self.break_before)
+                return relays is None or self.break_before >= relays
         return False
 
     @property

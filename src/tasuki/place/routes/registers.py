@@ -5,8 +5,9 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
+from typing import NamedTuple
 
-from tasuki.fabric import Reason
+from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Export, Import, Register, Run
 from tasuki.place.model import Chain, ChainSegment
 from tasuki.place.network import View
@@ -40,11 +41,18 @@ class Stream:
     path: Path
     export: Export
     registers: tuple[Register, ...]
+    standbys_relays: int | None = None
 
     def add_to(self, graph: Graph) -> None:
-        graph.stream(
-            self.path, self.export, Import(self.registers, self.export.hand_over, self.export.relays)
-        )
+        end = Import(self.registers, self.export.hand_over, self.standbys_relays)
+        graph.stream(self.path, self.export, end)
+
+
+class _Reach(NamedTuple):
+    """How many relays of a route each holder must reach, if it is to go on without the other."""
+
+    owner: int | None
+    standby: int | None
 
 
 def assign_hosts(
@@ -119,14 +127,67 @@ def replicate(
     if writes is None:
         return [], load
     add_load(load, writes, mbps)
-    apart = finder.find(*ends, Obstacles.of_links(writes, writes[1:-1]), slack_hops=_SLACK_HOPS)
-    witness = apart or finder.find(*ends, Obstacles.of_links(writes), slack_hops=_SLACK_HOPS)
     registers = segment.registers
-    streams = [Stream(writes, Export(registers, relays=len(writes) - 2 if apart else None), registers)]
+    if witness := _witness_apart(finder, writes):
+        on_writes, on_witness = _relays_to_reach(finder.view.network.fabric, writes, witness)
+    else:
+        witness = finder.find(*ends, Obstacles.of_links(writes), slack_hops=_SLACK_HOPS)
+        on_writes = on_witness = _Reach(None, None)
+    streams = [Stream(writes, Export(registers, relays=on_writes.owner), registers, on_writes.standby)]
     if witness:
-        export = Export((), witness_of=registers, relays=len(witness) - 2 if apart else None)
-        streams.append(Stream(witness, export, registers))
+        export = Export((), witness_of=registers, relays=on_witness.owner)
+        streams.append(Stream(witness, export, registers, on_witness.standby))
     return streams, load
+
+
+def _witness_apart(finder: Pathfinder, writes: Path) -> Path | None:
+    """Finds a route that shares no switch with that of the writes.
+
+    If it can, it sees to it that the two cross a domain besides the holders', and not the same one.
+    Then a holder can tell the failure of the other's domain from that of any third.
+    """
+    fabric, ends = finder.view.network.fabric, (writes[0], writes[-1])
+    witness = finder.find(*ends, Obstacles.of_links(writes, writes[1:-1]), slack_hops=_SLACK_HOPS)
+    if witness is None:
+        return None
+    crossed = _third_domains(fabric, writes)
+
+    def is_good(path: Path) -> bool:
+        others = _third_domains(fabric, path)
+        return bool(crossed or others) and crossed.isdisjoint(others)
+
+    holders_domains = {fabric.switches[end].domain for end in ends}
+    if is_good(witness) or len(holders_domains) == 1:
+        return witness
+    avoided = crossed or holders_domains
+    switches = {name for name, switch in fabric.switches.items() if switch.domain in avoided}
+    obstacles = Obstacles.of_links(writes, switches.union(writes).difference(ends))
+    better = finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS, most_hops=len(witness) - 1 + _SLACK_HOPS)
+    return better if better and is_good(better) else witness
+
+
+def _third_domains(fabric: Fabric, path: Path) -> set[str]:
+    """Returns the domains of a route's relays, other than those of its ends."""
+    first, *between, last = (fabric.switches[switch].domain for switch in path)
+    return set(between) - {first, last}
+
+
+def _relays_to_reach(fabric: Fabric, writes: Path, witness: Path) -> list[_Reach]:
+    """Says how far each holder must find each route whole, to go on without the other.
+
+    That is up to the other's domain, which may have failed as one. But some relay must be needed by both,
+    or both could run. Where none would be, each needs every relay.
+    """
+    reaches, has_a_common_relay = [], False
+    for path in (writes, witness):
+        domains = [fabric.switches[switch].domain for switch in path]
+        from_owner = domains[1:].index(domains[-1])
+        from_standby = domains[-2::-1].index(domains[0])
+        reaches.append(_Reach(from_owner, from_standby))
+        has_a_common_relay |= from_owner + from_standby > len(path) - 2
+    if has_a_common_relay and fabric.switches[writes[0]].domain != fabric.switches[writes[-1]].domain:
+        return reaches
+    return [_Reach(len(path) - 2, len(path) - 2) for path in (writes, witness)]
 
 
 def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
