@@ -115,15 +115,17 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
+- [After a loss of power, fewer packets have entered than have come out](bug-a-power-loss-leaves-entered-too-low.md)
 - [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
-- [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
-- [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
+- [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)
+- [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Packet-ins expire while no leader fetches them](bug-packet-ins-expire-between-two-terms.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
+- [Real cuts still cost packets, and are counted late](bug-real-cuts-still-cost-packets-and-time.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -307,6 +309,7 @@ Some of these name a part that is still open.
 - [After a change of the fabric, one taken port kept a stopped cluster from starting](bug-a-taken-port-stopped-a-changed-cluster.md)
 - [After a crash in a rotation, the stopped store could not be verified, backed up or restored](bug-a-killed-rotation-shut-the-store.md)
 - [After a long pause, packets with a path were dropped](bug-a-long-pause-dropped-packets-with-a-path.md)
+- [After a lost store was restored, more packets were delivered than had entered](bug-a-restore-showed-more-delivered-than-entered.md)
 - [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
 - [After an undo, `apply` sent nothing though the entries were not the file's](bug-apply-sent-nothing-after-an-undo.md)
@@ -437,6 +440,7 @@ Some of these name a part that is still open.
 - [Two Writes still left a mixed state if the leader died](bug-two-writes-mixed-at-a-change-of-leader.md)
 - [Two banks and a write passed a table's size](bug-two-banks-passed-a-tables-size.md)
 - [Two spare copies waited for each other's switch](bug-two-spares-waited-for-each-other.md)
+- [Two tests failed now and then, since they began too early](bug-two-tests-began-too-early.md)
 - [Two writes of cells alone mixed at a change of leader](bug-writes-of-cells-alone-mixed.md)
 - [Undoing an edit that never served emptied the registers](bug-undo-empties-registers.md)
 - [Unreported copies cancelled a crash's losses](bug-copies-hid-a-crashs-losses.md)

@@ -54,3 +54,14 @@ def test_locals_of_one_name_do_not_tell_calls_apart():
         for calls in ("1xt 1xu 1xv", "1xt 1xu")
     )
     assert follow_crcs({"calc_1": CrcEntry("calc_1", 7)}, old, new) == {}
+
+
+def test_calls_that_p4c_makes_alike_are_told_apart_by_their_text():
+    def written_as(*texts: str) -> bytes:
+        document = json.loads(program("1xt 1xt"))
+        for action, text in zip(document["actions"], texts, strict=True):
+            action["primitives"][1]["source_info"] = {"source_fragment": text}
+        return json.dumps(document).encode()
+
+    old, new = written_as("hash(row_1)", "hash(row_2)"), written_as("hash(row_2)", "hash(row_3)")
+    assert follow_crcs({"calc_1": CrcEntry("calc_1", 7)}, old, new) == {"calc_0": CrcEntry("calc_0", 7)}

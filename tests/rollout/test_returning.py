@@ -167,3 +167,25 @@ def test_flows_return_with_their_rack_although_the_registers_last_owner_has_died
         cluster.wiring.processes[name].paused = False
     cluster.wait(5)
     assert not cluster.leader.state.current("a").routing.stranded
+
+
+@pytest.mark.xfail(reason="What a rack had let in since its last report is in nobody's count.", strict=True)
+def test_no_more_come_out_than_have_entered_after_a_rack_dies_with_its_switches():
+    cluster = Scenario(small_clos(pods=3, racks=3))
+    cluster.deploy("a", "x", racks=(0, 1))
+    cluster.send_packets = lambda: None
+    cluster.wait(5)
+    source, sink = cluster.promises.stored["a"][1].chain.service.ports[:2]
+    cluster.out_of_reach.add(source.endpoint)  # So that it reports no more.
+    for _ in range(100):
+        datagram = cluster.promises.datagram("a", source, sink.port)
+        cluster.wiring.processes[source.endpoint].datagrams.append(datagram)
+    cluster.wait(3)
+    for name in (source.endpoint, *cluster.fabric.endpoints[source.endpoint].switches):
+        cluster.wiring.kill(name)
+        cluster.wiring.start(name)
+    cluster.out_of_reach.clear()
+    cluster.settle()
+    cluster.wait(10)
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert counts["entered"] >= counts["delivered"]

@@ -1,8 +1,8 @@
 """Follows a call of `hash` from one version of a program to the next.
 
 p4c numbers the calls in order, so one that is added or removed renames the later ones. It does the same to
-local variables. A call is therefore known by as much as has stayed the same of its action, its input and the
-field that it sets.
+local variables. A call is therefore known by as much as has stayed the same of its text, its action, its
+input and the field that it sets.
 """
 
 import re
@@ -17,6 +17,7 @@ from tasuki.p4.faults import Document, Place, decode
 from tasuki.p4.settings import CrcEntry
 
 _LIKENESSES = (
+    ("text", "action", "inputs"),
     ("action", "inputs", "target"),
     ("action", "inputs"),
     ("inputs", "target"),
@@ -30,8 +31,23 @@ _LIKENESSES = (
 _NUMBER_OF_A_LOCAL = re.compile(r"(\['scalars', '[^'.]*?)(_\d+)*'")
 
 
+class _Source(Struct):
+    source_fragment: str = ""
+
+
+class _Primitive(Struct):
+    op: str = ""
+    parameters: tuple[schema.Operand | int, ...] = ()
+    source_info: _Source | None = None
+
+
+class _Action(Struct):
+    name: str = ""
+    primitives: list[_Primitive] = []
+
+
 class _Hashes(Struct):
-    actions: list[schema.Action] = []
+    actions: list[_Action] = []
     calculations: list[schema.Calculation] = []
 
 
@@ -41,6 +57,7 @@ class _Call(NamedTuple):
     action: str
     inputs: tuple[str, ...]
     target: str
+    text: str
 
 
 def follow_crcs(crcs: Mapping[str, CrcEntry], old: Document, new: Document) -> dict[str, CrcEntry]:
@@ -88,9 +105,9 @@ def _calls_in(document: Document) -> list[_Call]:
                     fields = (repr(each.value) for each in calculation.input)
                     inputs = tuple(_unnumbered(given.get(each, each)) for each in fields)
                     target = _unnumbered(repr(operands[0].value))
-                    calls[calculation.name] = _Call(
-                        calculation.name, calculation.algo, own_name, inputs, target
-                    )
+                    text = primitive.source_info.source_fragment if primitive.source_info else ""
+                    name, algorithm = calculation.name, calculation.algo
+                    calls[name] = _Call(name, algorithm, own_name, inputs, target, text)
     return [calls[name] for name in calculations if name in calls]
 
 
