@@ -111,6 +111,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [A frame that grew too large got no ICMP as its rack restarted](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
+- [A frozen machine wakes, and its replaced owner runs a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
@@ -126,6 +127,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Packet-ins expire while no leader fetches them](bug-packet-ins-expire-between-two-terms.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Real cuts still cost packets, and are counted late](bug-real-cuts-still-cost-packets-and-time.md)
+- [With no leader, the crash of an owner's domain can stop every flow](bug-the-crash-of-an-owners-domain-stops-its-flows.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended

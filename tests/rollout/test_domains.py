@@ -84,3 +84,10 @@ def test_an_owner_outlasts_the_crash_of_the_only_other_domain_with_no_leader():
     cluster = cluster_on("xy", "a", (1, 1, 0))
     assert holders(cluster)[0] == "y-spine"
     assert not crash(cluster, "x")
+
+
+@pytest.mark.xfail(reason="The backups to a standby may turn round in its owner's domain.", strict=True)
+def test_flows_outlast_the_crash_of_their_owners_domain_with_no_leader():
+    for name, victim in product("abcd", range(3)):
+        cluster = cluster_on("xyz", name, (*(rack for rack in range(3) if rack != victim), victim))
+        assert not crash(cluster, "xyz"[victim])
