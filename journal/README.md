@@ -303,6 +303,7 @@ Some of these name a part that is still open.
 - [A version was not read as it was submitted](bug-a-version-was-not-read-as-submitted.md)
 - [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
+- [A worker's start that was cancelled ended the fork server, and other jobs failed](bug-a-cancelled-start-ended-the-fork-server.md)
 - [A write during a pause missed the serving version's own rows](bug-a-write-missed-the-serving-versions-own-rows.md)
 - [A write of 40 MB was resent without end](bug-a-large-write-was-resent-without-end.md)
 - [A write that a switch could not apply held drains and others' edits](bug-a-failing-feed-held-everyone.md)

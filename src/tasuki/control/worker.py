@@ -98,15 +98,20 @@ class Worker:
 
     async def _start(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         ours, theirs = socket.socketpair()
-        with theirs:
-            process = self._process = self._context.Process(
-                target=_serve, args=(theirs, self._set_up), daemon=True
-            )
-            try:
-                await asyncio.to_thread(process.start)
-            except BaseException:
-                ours.close()
-                raise
+        process = self._process = self._context.Process(
+            target=_serve, args=(theirs, self._set_up), daemon=True
+        )
+
+        def start() -> None:
+            """It outlasts a caller that is cancelled, or the fork server would die of half a request."""
+            with theirs:
+                process.start()
+
+        try:
+            await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, start))
+        except BaseException:
+            ours.close()
+            raise
         return await asyncio.open_unix_connection(sock=ours, limit=1 << 24)
 
 
