@@ -110,6 +110,7 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
+- [A change of model was refused, and no counts were shown for 14 s](bug-two-sightings-of-the-promise-check.md)
 - [A frame that grew too large got no ICMP as its rack restarted](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
 - [A frozen machine wakes, and its replaced owner runs a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
@@ -244,6 +245,7 @@ Some of these name a part that is still open.
 - [A repeated edit said that it had discarded nothing](bug-a-repeat-forgot-its-discarded-writes.md)
 - [A repeated edit waited in line behind itself](bug-a-repeat-queued-behind-itself.md)
 - [A repeated register write was made twice if the register had moved](bug-a-moved-register-was-written-twice.md)
+- [A repeated undo said that it had discarded no writes](bug-a-repeated-undo-forgot-its-discarded-writes.md)
 - [A repeated write of a value set undid a later one](bug-a-repeat-reverted-a-value-set.md)
 - [A repeated write went into a later deployment of the same name](bug-a-repeated-write-went-into-the-successor.md)
 - [A replaced, removed or rotated token kept its access](bug-an-ended-token-kept-its-access.md)

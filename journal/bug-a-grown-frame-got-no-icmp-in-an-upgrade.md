@@ -7,6 +7,6 @@ the next.
 
 **Fix.** None tried.
 
-**Test.** None: it has not been repeated.
+**Test.** None. A later run of the check had one more such frame, of 2,555.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import itertools
 import json
 import time
 from dataclasses import dataclass, replace
+from functools import partial
 from types import SimpleNamespace
 
 import httpx
@@ -282,6 +283,18 @@ async def test_a_counter_write_that_a_new_leader_repeats_undoes_no_later_one(app
         writes = [arrays.CounterWrite("seen", [0], (packets, 0))]
         await arrays.write_counters(leader, deployment, counts, writes, request=request)
     assert (await arrays.read_counts(leader, deployment)).arrays == {"seen": {0: (2, 0)}}
+
+
+async def test_a_repeated_undo_says_so_too_once_its_version_is_no_longer_kept(app):
+    await app.put(PLAIN.keys())
+    await app.put(Shape(route_mask=0x0F).keys())
+    await app.write(insert=[route(1)])
+    undo = partial(app.http.post, f"{PATH}/versions/1/restore", headers={"Idempotency-Key": "k"})
+    first = (await undo()).json()
+    for _ in range(intent.KEPT_VERSIONS - 2):
+        await app.put(PLAIN.keys())
+    assert (await app.http.get(f"{PATH}/versions/1")).status_code == 404
+    assert first["discarded_writes"] == 1 and (await undo()).json() == first
 
 
 @pytest.mark.parametrize("racing", [0, 1])

@@ -86,7 +86,11 @@ async def restore_version(
     receipt = intent.earlier_answer(context.state, deployment.name, key, document=None, restores=number)
     if receipt is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
-    return api.Acknowledgement(version=receipt.version, metadata_bytes=receipt.metadata_bytes)
+    return api.Acknowledgement(
+        version=receipt.version,
+        metadata_bytes=receipt.metadata_bytes,
+        discarded_writes=receipt.discarded_writes,
+    )
 
 
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)

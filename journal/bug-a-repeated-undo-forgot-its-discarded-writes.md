@@ -1,0 +1,11 @@
+# A repeated undo said that it had discarded no writes
+
+**Seen.** Found by the promise check. The first answer had `discarded_writes` 4, and the repeat 0.
+
+**Cause.** The version that it restored was no longer kept, and the answer for that case left the count out.
+
+**Fix.** It gives the receipt's count.
+
+**Test.** `test_a_repeated_undo_says_so_too_once_its_version_is_no_longer_kept` in `tests/control/test_submitting.py`.
+
+**Cost.** None.
