@@ -118,7 +118,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [After a loss of power, fewer packets have entered than have come out](bug-a-power-loss-leaves-entered-too-low.md)
-- [An edit that resizes a meter refills its buckets](bug-a-resized-meter-is-refilled.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
@@ -332,6 +331,7 @@ Some of these name a part that is still open.
 - [An edit that kept a register, but no longer used it, erased it](bug-an-unused-register-was-erased.md)
 - [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
 - [An edit that moved the CPU port lost packet-ins](bug-a-moved-cpu-port-lost-packet-ins.md)
+- [An edit that resized a meter refilled its buckets](bug-a-resized-meter-is-refilled.md)
 - [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
 - [An edit whose caller gave up took rows that it could not hold](bug-a-cancelled-edit-took-a-misfit.md)
 - [An edit with keep_entries reverted a value set](bug-an-edit-reverted-a-value-set.md)

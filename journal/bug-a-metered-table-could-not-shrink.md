@@ -5,8 +5,8 @@ for a row that nobody had written.
 
 **Cause.** A row of rates names the cell of its buckets, and that number was judged as if the tenant had chosen it.
 
-**Fix.** When the table shrinks, its rates are written again with the first cells. [The buckets start
-full.](bug-a-resized-meter-is-refilled.md)
+**Fix.** When the table shrinks, its rates are written again with the first cells. [The buckets move with
+them.](bug-a-resized-meter-is-refilled.md)
 
 **Test.** `test_a_table_with_rates_can_shrink_round_the_rows_that_are_left` in `tests/p4runtime/test_externs.py`.
 

@@ -7,7 +7,7 @@ earlier. 305 packets were green, where 9 were allowed.
 as time that had passed.
 
 **Fix.** Buckets travel with the time of day at which their machine booted, and a holder shifts their times by the difference to its own
-(`emulator/engine/buckets.py`). Cells that a planned stop has saved are not shifted.
+(`emulator/engine/buckets.py`). So do the pages that a planned stop saves, which a review of this fix found missing.
 
 **Test.** `tests/emulator/engine/test_buckets.py`.
 

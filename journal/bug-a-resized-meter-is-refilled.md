@@ -1,14 +1,17 @@
-# Open: an edit that resizes a meter refills its buckets
+# An edit that resized a meter refilled its buckets
 
 **Seen.** A tester of the clients emptied three rows' buckets, and doubled their table's size with `keep_entries`. Each gave its burst
 again.
 
 **Cause.** Buckets are a register with a cell for each row that the table may have, or each cell of an indirect meter. A register of another
-size is a new one.
+size was a new one.
 
-**Fix.** None yet, and none was tried. It needs a hand-over between two registers, and owners, keepers and stamps all go by one register's
-id. Each bucket gains one burst for each such edit.
+**Fix.** Buckets keep their id whatever their size, so they are handed over like any register. Each holder maps addresses for 1,048,576 cells,
+of which a version uses the first. A table that shrinks gives its rows other cells. Each cell says whose it is, so the owner moves the
+buckets to the cells that the version's rates name, before its first packet. To send the moves with the routes lost, since a write can
+change them until the flip.
 
-**Test.** `test_a_table_with_rates_keeps_its_buckets_when_it_grows` in `tests/p4runtime/test_externs.py`, which is expected to fail.
+**Test.** `test_a_table_with_rates_keeps_its_buckets_when_it_grows` and the two after it in `tests/p4runtime/test_externs.py`.
 
-**Cost.** None.
+**Cost.** 25 MB of addresses, and no memory, for each meter on each holder. A search of 2 MB of marks every 50 ms while it is in use. At each
+flip the owner looks once at every row of a direct meter that has rates.

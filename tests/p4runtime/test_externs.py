@@ -190,12 +190,48 @@ def test_a_table_with_rates_can_shrink_round_the_rows_that_are_left(new_switch):
     assert [row_colours(switch, address, 1) for address in (6, 7, 9) * 2] == [[GREEN]] * 3 + [[RED]] * 3
 
 
-@pytest.mark.xfail(reason="Buckets are a register, and one of another size starts afresh.", strict=True)
 def test_a_table_with_rates_keeps_its_buckets_when_it_grows(new_switch):
     switch = new_switch(entries={"table_entries": [host(1, meter_config=bursts(1, 1))]}, **with_hosts_of(8))
     assert row_colours(switch, 1, 2) == [GREEN, RED]
     switch.deploy(keep_entries=True, **with_hosts_of(16))
     assert row_colours(switch, 1, 1) == [RED]
+
+
+@pytest.mark.parametrize("keep_entries", [True, False])
+def test_so_it_does_when_it_shrinks_and_its_rows_get_other_cells(new_switch, keep_entries):
+    def rows(addresses: range) -> list[dict]:
+        return [host(address, meter_config=bursts(1, 2)) for address in addresses]
+
+    switch = new_switch(entries={"table_entries": rows(range(1))}, **with_hosts_of(8))
+    switch.rig.client.write(switch.name, insert=rows(range(1, 8)))
+    assert [row_colours(switch, address, 2) for address in range(6)] == [[GREEN, YELLOW]] * 6
+    assert row_colours(switch, 6, 1) == [GREEN]
+    switch.rig.client.write(switch.name, delete=[host(address) for address in range(5)])
+    entries = {"keep_entries": True} if keep_entries else {"entries": {"table_entries": rows(range(5, 8))}}
+    switch.deploy(**entries, **with_hosts_of(3))
+    assert [row_colours(switch, address, 1) for address in (5, 6, 7)] == [[RED], [YELLOW], [GREEN]]
+    switch.deploy(**entries, **with_hosts_of(64))
+    assert [row_colours(switch, address, 1) for address in (5, 6, 7)] == [[RED], [RED], [YELLOW]]
+
+
+def test_a_meter_keeps_the_buckets_of_its_remaining_cells_as_it_grows_and_shrinks(new_switch):
+    def with_cells(size: int) -> dict:
+        program = json.loads(externs.PROGRAM)
+        (meter,) = (each for each in program["meter_arrays"] if each["name"] == "ingress.cell_rates")
+        meter["size"] = size
+        rates = [{"meter": meter["name"], "config": bursts(1, 2)}]
+        return externs.KEYS | {"program": program, "p4info": None, "entries": {"meter_entries": rates}}
+
+    def colours(*cells: int) -> list[int]:
+        frames = [frame(5, kind=FIXED_KIND, cell=cell) for cell in cells]
+        return [findings(switch, each)[0].cell_colour for each in frames]
+
+    switch = new_switch(**with_cells(4))
+    assert colours(1, 3) == [GREEN, GREEN]
+    switch.deploy(**with_cells(16))
+    assert colours(1, 3, 15) == [YELLOW, YELLOW, GREEN]
+    switch.deploy(**with_cells(2))
+    assert colours(0, 1) == [GREEN, RED]
 
 
 def test_a_peak_rate_below_the_committed_one_is_refused_however_it_is_written(new_switch):

@@ -17,6 +17,7 @@ from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register, cell_words, preset_of
 from tasuki.p4 import (
+    BUCKETS_PREFIX,
     FAN_OUT_TABLES,
     Entries,
     Program,
@@ -35,6 +36,7 @@ from tasuki.p4 import (
     unused_rows,
     unused_tables,
 )
+from tasuki.p4.metering.buckets import MOST_RESIZABLE_CELLS
 from tasuki.p4.presets import write_presets
 from tasuki.p4runtime.p4info import packet_out_bits
 from tasuki.p4runtime.pipeline import load_pipeline
@@ -292,11 +294,20 @@ def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] 
     sources = () if job.clears_arrays or began_with_this_version else job.earlier
     for build in sources if job.is_paused else reversed(sources):
         for register in build.registers:
-            has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
             began_alike = register.id.endswith(beginning) or (is_zeroed and _may_be_zeroed(build, register))
-            if has_the_shape and began_alike:
-                return replace(register, writes_per_packet=shape.writes_per_packet)
+            if _can_become(register, shape) and began_alike:
+                return replace(register, size=shape.size, writes_per_packet=shape.writes_per_packet)
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
+
+
+def _can_become(register: Register, shape: RegisterShape) -> bool:
+    """Say whether a register's cells suit a shape. A meter's buckets suit one of another size too."""
+    if (register.name, register.width_bits) != (shape.name, shape.width_bits):
+        return False
+    is_resizable = (
+        shape.name.startswith(BUCKETS_PREFIX) and max(register.size, shape.size) <= MOST_RESIZABLE_CELLS
+    )
+    return is_resizable or register.size == shape.size
 
 
 def _may_be_zeroed(build: Build, register: Register) -> bool:

@@ -18,6 +18,7 @@ BY_GROUP = -1
 class Register:
     """A register array. `id` names its contents, and lasts through edits that keep the next three.
 
+    A meter's buckets may also change their size.
     `writes_per_packet` bounds how many cells one packet can change.
     """
 

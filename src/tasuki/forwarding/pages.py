@@ -18,11 +18,13 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     """The `count` cells from `start` on. `packed` is compressed, and has a mark for each and then the values.
 
     A mark is a byte, which is 0 if the cell was never written. A value is whole words, little-endian.
+    A meter's cells hold times, which count from the time of day `booted_us`.
     """
 
     start: int
     count: int
     packed: bytes
+    booted_us: int | None = None
 
     @classmethod
     def of(cls, start: int, marks: bytes, values: bytes) -> "Page":

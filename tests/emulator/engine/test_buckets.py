@@ -2,10 +2,12 @@
 
 from random import Random
 
+import msgspec
 import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine.buckets import BucketCells
+from tasuki.forwarding import Page
 
 HOUR_US = 3600 * 10**6
 
@@ -21,3 +23,22 @@ def test_the_times_of_buckets_are_moved_to_the_clock_of_their_new_holder(take, l
         here.apply(here.records_for([index], owner_bits << 152 | last_us << 104 | random.getrandbits(104)))
     there.apply(take(here))
     assert there.nonzero() == {index: p4.later_by(cell, lag_us) for index, cell in here.nonzero().items()}
+
+
+@pytest.mark.parametrize("lag_us", [HOUR_US, -HOUR_US, 0])
+def test_so_are_those_of_buckets_that_were_stored(lag_us):
+    booted_us = 10**15
+    here, there = (BucketCells(152, 64, lambda at=at: at) for at in (booted_us, booted_us - lag_us))
+    here.apply(here.records_for([3, 40], 2 * HOUR_US << 104 | 12345))
+    span = here.next_written(0, 64)
+    stored = msgspec.msgpack.encode(here.page_of(span.start, *here.copy_of(span)))
+    there.restore(msgspec.msgpack.decode(stored, type=Page))
+    assert there.nonzero() == {index: p4.later_by(cell, lag_us) for index, cell in here.nonzero().items()}
+
+
+def test_buckets_follow_their_rows_to_other_cells_and_leave_nothing_behind():
+    cells = BucketCells(192, 2)
+    for index, row in ((0, 7), (1, 8), (2, 9), (50, 10)):
+        cells.apply(cells.records_for([index], row << 152 | row))
+    cells.move_to({7: 1, 8: 0, 10: 2, 11: 3})
+    assert cells.nonzero() == {index: row << 152 | row for index, row in ((0, 8), (1, 7), (2, 10))}

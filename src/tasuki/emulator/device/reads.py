@@ -15,7 +15,6 @@ from tasuki.emulator.device.state import Device
 from tasuki.emulator.device.tables import Tables
 from tasuki.emulator.engine import Cells
 from tasuki.errors import InputError, NotFoundError
-from tasuki.forwarding import Page
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
 from tasuki.wire.p4runtime.schema import Schema
@@ -120,7 +119,7 @@ def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery
         else:
             raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
         marks, values = cells.copy_of(span)
-    page = Page.of(span.start, marks, values) if span else None
+    page = cells.page_of(span.start, marks, values) if span else None
     return externs.NextPage(page, device.node.stamp(query.register_id), time.monotonic_ns() // 1000)
 
 

@@ -1,14 +1,27 @@
 """A meter's buckets, whose times are moved to this machine's clock as they come from another's.
 
 A cell holds the time of its last packet by the monotonic clock, which on each machine counts from its boot.
-So records go with the time of day of that boot, and a holder that has booted at another shifts them.
+So records and pages go with the time of day of that boot, and a holder that has booted at another shifts
+them.
+
+Unlike a tenant's register, buckets last through an edit that resizes them. So every holder has addresses for
+the largest size, and each version uses the first of them. An edit may also give a direct meter's rows other
+cells. Each cell says whose it is, so the owner moves them before the version's first packet.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
-from tasuki.emulator.engine.memory import INDEX_BYTES, Cells
-from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
+import msgspec
+
+from tasuki.emulator.engine.memory import INDEX_BYTES, WORD_BITS, Cells, words_for
+from tasuki.forwarding.pages import Page
+from tasuki.p4.metering.buckets import (
+    MOST_RESIZABLE_CELLS,
+    OWNER_BITS,
+    TIME_BITS,
+    TIME_POSITION,
+)
 
 _BOOT_BYTES = 8
 _SAME_BOOT_US = 10_000
@@ -22,8 +35,40 @@ def _booted_us() -> int:
 
 class BucketCells(Cells):
     def __init__(self, width_bits: int, size: int, booted_us: Callable[[], int] = _booted_us) -> None:
-        super().__init__(width_bits, size)
+        super().__init__(width_bits, max(size, MOST_RESIZABLE_CELLS))
         self._booted_us = booted_us
+
+    def suits(self, width_bits: int, size: int) -> bool:
+        return width_bits == self.width_bits and size <= self.size
+
+    def page_of(self, start: int, marks: bytes, values: bytes) -> Page:
+        booted_us = round(self._booted_us(), -3)  # So two readings of the same cells are equal.
+        return msgspec.structs.replace(super().page_of(start, marks, values), booted_us=booted_us)
+
+    def restore(self, page: Page) -> None:
+        super().restore(page)
+        if page.booted_us is not None:
+            records = b"".join(self.records_for([index], cell) for index, cell in page.nonzero().items())
+            super().apply(self._on_this_clock(records, page.booted_us))
+
+    def move_to(self, cells_by_row: Mapping[int, int]) -> None:
+        """Move each row's buckets to the cell that the row has now. A row is named by its id."""
+        stride, owner_mask = words_for(self.width_bits), (1 << OWNER_BITS) - 1
+        last_words = memoryview(self.values).cast("Q")[stride - 1 :: stride]
+        strangers = {
+            row & owner_mask: index
+            for row, index in cells_by_row.items()
+            if index < self.size and last_words[index] >> WORD_BITS - OWNER_BITS != row & owner_mask
+        }
+        vacated, moved, start = [], [], 0
+        while strangers and (span := self.next_written(start, self.size)):
+            for index, word in zip(span, last_words[span.start : span.stop], strict=True):
+                if word and (new_index := strangers.get(word >> WORD_BITS - OWNER_BITS)) is not None:
+                    vacated.append(index)
+                    moved.append(self.records_for([new_index], self[index]))
+            start = span.stop
+        if moved:
+            super().apply(self.records_for(vacated, 0) + b"".join(moved))
 
     def snapshot(self) -> bytes:
         return self._dated(super().snapshot())
@@ -34,10 +79,12 @@ class BucketCells(Cells):
     def apply(self, records: bytes, *, replace: bool = False) -> None:
         if len(records) % self.record_bytes == _BOOT_BYTES:
             records, booted = records[:-_BOOT_BYTES], records[-_BOOT_BYTES:]
-            lag_us = int.from_bytes(booted, "little", signed=True) - self._booted_us()
-            if _SAME_BOOT_US < abs(lag_us) < 1 << TIME_BITS:
-                records = self._later_by(records, lag_us)
+            records = self._on_this_clock(records, int.from_bytes(booted, "little", signed=True))
         super().apply(records, replace=replace)
+
+    def _on_this_clock(self, records: bytes, booted_us: int) -> bytes:
+        lag_us = booted_us - self._booted_us()
+        return self._later_by(records, lag_us) if _SAME_BOOT_US < abs(lag_us) < 1 << TIME_BITS else records
 
     def _dated(self, records: bytes) -> bytes:
         return records and records + self._booted_us().to_bytes(_BOOT_BYTES, "little", signed=True)

@@ -93,6 +93,10 @@ class Cells:
         """Records may be cut into several messages at multiples of this."""
         return INDEX_BYTES + self.value_bytes
 
+    def suits(self, width_bits: int, size: int) -> bool:
+        """Whether a segment that declares such an array can use these cells."""
+        return (width_bits, size) == (self.width_bits, self.size)
+
     def __getitem__(self, index: int) -> int:
         return int.from_bytes(self._value(index), "little")
 
@@ -121,6 +125,10 @@ class Cells:
             .replace(SENT_EARLY, _CLEAN)
         )
         return marks, self.values[span.start * self._stride : span.stop * self._stride]
+
+    def page_of(self, start: int, marks: bytes, values: bytes) -> Page:
+        """Packs what `copy_of` has returned."""
+        return Page.of(start, marks, values)
 
     def restore(self, page: Page) -> None:
         """Sets the cells of a page. They do not count as changes."""

@@ -23,7 +23,7 @@ from tasuki.emulator.engine.tables import RowFormat
 from tasuki.entries import Change, Kind, items
 from tasuki.errors import InputError
 from tasuki.forwarding.feeds import Record
-from tasuki.p4 import Call, Masked, Range, row_id
+from tasuki.p4 import Call, Masked, Range, cell_in, row_id
 
 Exclusive = Callable[[], AbstractContextManager[object]]
 """Keeps packets out for as long as it is entered."""
@@ -44,7 +44,8 @@ class Bank:
     """One version of a segment's entries, which never changes. The first `used_words` are in use.
 
     `ranks` has each row's rank and order, by table. `cells` has each row's `row_id`, if it has a counter.
-    `presets` has the cells that each register starts with.
+    `presets` has the cells that each register starts with. `bucket_cells` has, for each table of a meter's
+    rates, the cells that its rows name.
     """
 
     words: mmap
@@ -52,6 +53,7 @@ class Bank:
     ranks: Mapping[str, bytes]
     cells: Mapping[str, Sequence[int]]
     presets: Mapping[str, Mapping[int, bytes]]
+    bucket_cells: Mapping[str, Mapping[int, int]]
 
 
 class _Runner(Protocol):
@@ -76,6 +78,7 @@ class Replica:
         self._call_lists = _CallLists(bank) if any(each.has_selector for each in formats) else None
         self.words = self._call_lists.words if self._call_lists else bank.words
         self._written: dict[str, Rows] = {}
+        self._written_bucket_cells: dict[str, dict[int, int]] = {}
         self._runners: weakref.WeakSet[_Runner] = weakref.WeakSet()
         self._collected_floor = 0
         self._step = items.Step(_CHANGES_IN_A_STEP)
@@ -83,6 +86,10 @@ class Replica:
     @property
     def tables(self) -> tuple[str, ...]:
         return tuple(self._formats)
+
+    def bucket_cells(self, rates: str) -> Mapping[int, int]:
+        """Return the cell that each row of a direct meter has after all writes, by the row's id."""
+        return self._written_bucket_cells.get(rates, self.bank.bucket_cells.get(rates, {}))
 
     def attach(self, runner: _Runner) -> None:
         """Have a new runner, which no packet uses yet, follow the writes."""
@@ -147,6 +154,8 @@ class Replica:
             for runner in self._runners:
                 runner.machine.use_rows(number, rows)
         self._written[name] = rows
+        if name in self.bank.bucket_cells:
+            self._written_bucket_cells[name] = dict(self.bank.bucket_cells[name])
 
     def _collect(self, form: RowFormat, rows: Rows) -> bool:
         """Free some of the rows that ended before the floor, and what they held. Say if there were any."""
@@ -168,6 +177,10 @@ class Replica:
         head = form.rank(priority, bounds[0]) << WORD_BITS
         match = bounds[0] | bounds[1] << key_bits
         held = self._row_data(form, change.value) if change.value else None
+        if (cells := self._written_bucket_cells.get(form.name)) is not None:
+            cells.pop(numbers[-1], None)
+            if change.value and held and (cell := cell_in(items.calls_in(change.value)[0])) is not None:
+                cells[numbers[-1]] = cell
         if change.value is None or held is None:
             return _DELETE | head | match << _HEAD_WORDS * WORD_BITS
         data, hits = held

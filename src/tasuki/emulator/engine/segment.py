@@ -22,7 +22,18 @@ from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
 from tasuki.errors import InputError
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
 from tasuki.forwarding.node import preset_of
-from tasuki.p4 import DROP_PORT, Array, Entries, Program, Queue, is_added, row_id
+from tasuki.p4 import (
+    BUCKETS_PREFIX,
+    DROP_PORT,
+    RATES_PREFIX,
+    Array,
+    Entries,
+    Program,
+    Queue,
+    is_added,
+    row_id,
+)
+from tasuki.p4.metering.rates import cells_by_row
 
 
 class Result(NamedTuple):
@@ -52,6 +63,9 @@ class Runner:
     def set_queue(self, port: int, queue: Queue, /) -> None:
         if self.queue_words is not None and port < DROP_PORT:
             self.queue_words[port * QUEUE_WORDS : (port + 1) * QUEUE_WORDS] = array("Q", queue)
+
+    def bucket_cells(self, register: str, /) -> Mapping[int, int]:
+        return self.replica.bucket_cells(RATES_PREFIX + register.removeprefix(BUCKETS_PREFIX))
 
     def meet(self, revision: int, stamps: bool = True, /) -> int | None:
         return self.machine.meet(revision, stamps)
@@ -91,6 +105,7 @@ class BankImage:
     ranks: Mapping[str, bytes]
     cells: Mapping[str, "array[int]"]
     presets: Mapping[str, Mapping[int, bytes]]
+    bucket_cells: Mapping[str, Mapping[int, int]]
 
 
 class Compiler:
@@ -108,7 +123,9 @@ class Compiler:
             rows = rows_of(self._tables[name], entries)
             cells[name] = array("Q", [row_id(row.match, row.priority) for row in rows])
         presets = {name: preset_of(values) for name, values in entries.presets.items()}
-        return BankImage(*lay_out(self.image.formats, self._tables, entries), cells, presets)
+        rates = (name for name in self._tables if name.startswith(RATES_PREFIX))
+        bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
+        return BankImage(*lay_out(self.image.formats, self._tables, entries), cells, presets, bucket_cells)
 
 
 class RunningSegment:
@@ -132,7 +149,8 @@ class RunningSegment:
 
     @staticmethod
     def add_bank(image: BankImage) -> Bank:
-        return Bank(wrapping(image.words), len(image.words), image.ranks, image.cells, image.presets)
+        words = wrapping(image.words)
+        return Bank(words, len(image.words), image.ranks, image.cells, image.presets, image.bucket_cells)
 
     def replica(self, bank: Bank, exclusive: Exclusive = contextlib.nullcontext, epoch: int = 0) -> Replica:
         """Returns a bank that can be written to, with no writes yet. Its rows count in this epoch."""
@@ -152,7 +170,7 @@ class RunningSegment:
         replica = self.replica(entries, epoch=epoch) if isinstance(entries, Bank) else entries
         compiled, cells = self.image.compiled, self._own_cells | dict(registers or {})
         for name, own in self._own_cells.items():
-            if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
+            if not cells[name].suits(own.width_bits, own.size):
                 raise InputError(f"Register {name!r} needs {own.size} cells of {own.width_bits} bits.")
             if name in replica.bank.presets and cells[name].is_untouched:
                 cells[name].preset(replica.bank.presets[name])

@@ -23,6 +23,8 @@ from tasuki.p4.program import Action, Array, FieldType, Key, Parameter, Table
 from tasuki.p4.statements import Assign, ReadRegister, Statement, WriteRegister
 
 BUCKETS_PREFIX = f"{METER_PREFIX}_buckets."
+MOST_RESIZABLE_CELLS = 1 << 20
+"""Buckets outlast an edit that resizes them within this. A stage of 24 MB would hold as many."""
 
 _GREEN, _YELLOW, _RED = 0, 1, 2
 _MILLION = 1_000_000
@@ -30,7 +32,7 @@ TIME_BITS = 48
 _DEBT_BITS = BURST_BITS + _MILLION.bit_length()
 TIME_POSITION = 2 * _DEBT_BITS
 _CELL_BITS = TIME_BITS + TIME_POSITION
-_OWNER_BITS = 3 * 64 - _CELL_BITS  # So much of a row's id fills the cell's last word.
+OWNER_BITS = 3 * 64 - _CELL_BITS  # So much of a row's id fills the cell's last word.
 
 _MOST_LAG_US = _MILLION
 """A packet may be older than the last by this much. Beyond it the register has moved to another clock."""
@@ -57,7 +59,7 @@ class Buckets:
 
     def __init__(self, meter: Array, *, is_direct: bool) -> None:
         self.meter, self.is_direct = meter, is_direct
-        cell_bits = _CELL_BITS + _OWNER_BITS * is_direct
+        cell_bits = _CELL_BITS + OWNER_BITS * is_direct
         self.register = Array(f"{BUCKETS_PREFIX}{meter.name}", "register", meter.size, cell_bits)
         self.header = f"{METER_PREFIX}.{meter.name}"
         self.fields: dict[str, FieldType] = {}
@@ -86,7 +88,7 @@ class Buckets:
     def _load(self, cell: Field) -> list[Statement]:
         if not self.is_direct:
             return [ReadRegister(cell, self.register.name, self.index)]
-        is_its_own = op("==", op(">>", cell, _CELL_BITS), op("&", self.index, (1 << _OWNER_BITS) - 1))
+        is_its_own = op("==", op(">>", cell, _CELL_BITS), op("&", self.index, (1 << OWNER_BITS) - 1))
         return [
             ReadRegister(cell, self.register.name, Param(len(_PARAMETERS))),
             Assign(cell, op("?", is_its_own, cell, 0)),

@@ -115,6 +115,15 @@ def cell_in(call: Call) -> int | None:
     return call.arguments[_RATE_ARGUMENTS] if len(call.arguments) > _RATE_ARGUMENTS else None
 
 
+def cells_by_row(rates: Iterable[Entry]) -> dict[int, int]:
+    """Return the cell that each row of a direct meter's table has, by the row's id."""
+    cells = {}
+    for row in rates:
+        if (cell := cell_in(row.calls[0])) is not None:
+            cells[rates_in(row.match, row.calls)[0]] = cell
+    return cells
+
+
 def fault_in_rates(table: str, cell_count: int, call: Call) -> str | None:
     """Say what is wrong with a row of a table of rates, however it was written. Other tables' rows pass."""
     if not table.startswith(RATES_PREFIX):
