@@ -169,3 +169,15 @@ def test_a_flip_does_not_skip_a_copy_whose_switch_is_slow_to_drain():
     draft.update_node(slow, pipeline=replace(draft.state.node(slow).pipeline, segments=()))
     draft.transition(slow, Cause.CLAIMED)
     assert routes.release_to_run(draft, draft.state.deployments["a"]) == serving
+
+
+def test_a_step_has_the_detours_of_all_who_leave_its_switch_even_on_roomy_links():
+    """Deployment b crosses m and has backups. Only for c, which m may cut off, need a detour be sought."""
+    links = "me999 mf999 nx999 xe999 xf999 mp999 nk999 kq999 nm999 mj999 jq999"
+    cluster = Unlucky(with_a_large(fabric(links, "efmq", west="mn", east="ef", south="n"), "m"))
+    deploy_on(cluster, "ef", between(cluster, "b", "x", "west", "east", copies=2))
+    deploy_on(cluster, "q", between(cluster, "c", "x", "south", "south"))
+    searches_in_vain(cluster)
+    assert isinstance(submit(cluster, between(cluster, "w", "y", "west", "west", pps=1, blocks=20)), Receipt)
+    cluster.wait(1)
+    cluster.expect_nothing_lost()

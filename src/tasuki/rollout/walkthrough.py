@@ -366,7 +366,7 @@ class Walkthrough:
             each for each in crossing if not (_has_backups(each) or carries_through(each.routes, switch))
         ]
         if in_doubt and self._divides(switch):
-            to_route = to_route + in_doubt
+            to_route = moving + in_doubt  # A step has all the detours, or it would still need a search.
 
         reasons: tuple[Reason, ...] = ()
         for stored in (*self._state.steps.get(switch, ()), ()) if to_route else ():
