@@ -60,6 +60,7 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 - [Taking back a switch that was only paused](taking-back-a-paused-switch.md)
 - [An endpoint that comes back](a-returning-endpoint.md)
 - [What the promise check found](what-the-promise-check-found.md)
+- [No counts for 14 s, on a suspended machine](a-check-on-a-suspended-machine.md)
 - [A stricter promise check](a-stricter-promise-check.md)
 - [Counting a crash's losses within 5 s](repairing-in-time.md)
 - [A control plane that shares its cores with 1,600 nodes](a-starved-control-plane.md)
@@ -110,7 +111,6 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
-- [A change of model was refused, and no counts were shown for 14 s](bug-two-sightings-of-the-promise-check.md)
 - [A frame that grew too large got no ICMP as its rack restarted](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
 - [A frozen machine wakes, and its replaced owner runs a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
@@ -166,6 +166,7 @@ Some of these name a part that is still open.
 - [A drain of large registers dropped packets](bug-a-snapshot-of-registers-dropped-packets.md)
 - [A drain or a crash raised a version's bytes](bug-a-move-raised-the-bytes.md)
 - [A drain to another machine refilled a meter](bug-a-moved-meter-was-refilled.md)
+- [A drain took a switch that a starting change counted on](bug-a-drain-beside-a-starting-change.md)
 - [A drain with no fault changed a register, some time after a partition](bug-drain-changes-register.md)
 - [A drain with no leave to drop cut flows off for good](bug-a-drain-without-leave-kept-dropping.md)
 - [A drain's dry run foretold wrongly](bug-a-drains-dry-run-foretold-wrongly.md)
@@ -196,6 +197,7 @@ Some of these name a part that is still open.
 - [A long search for room held a drain](bug-a-long-search-held-a-drain.md)
 - [A loop that skips lost packets on simple_switch](bug-a-skipping-loop-lost-packets-on-simple-switch.md)
 - [A machine with a folder from before a rotation never rejoined](bug-old-folder-after-a-rotation.md)
+- [A maintenance got a change of model refused](bug-a-maintenance-got-a-change-of-model-refused.md)
 - [A member's write put a held version's rows into the serving one](bug-a-members-write-leaked-a-held-versions-rows.md)
 - [A meter that grew lacked its new cells](bug-a-resized-meter-lacked-its-cells.md)
 - [A meter with no rates could not be removed with keep_entries](bug-an-unused-meter-blocked-an-edit.md)
@@ -276,6 +278,7 @@ Some of these name a part that is still open.
 - [A standby that had been away in a flip stood in with old cells](bug-a-standby-stood-in-stale-after-a-flip.md)
 - [A standby that had been away stood in with old cells](bug-a-stale-standby-stood-in.md)
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
+- [A step of the schedule lacked some detours](bug-a-step-lacked-some-detours.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
 - [A stop just after every node had restarted was answered, and did not hold](bug-a-stop-just-after-a-restart-did-not-hold.md)

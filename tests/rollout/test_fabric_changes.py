@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
-from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent, reconciler
+from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, restarts, trial
 from tasuki.rollout.hardware.records import RESTART, Machine, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
@@ -321,3 +321,65 @@ def test_an_edit_is_not_acknowledged_if_it_needs_a_link_that_a_granted_change_wi
     wanted = replace(cluster.fabric, endpoints={**cluster.fabric.endpoints, **endpoints})
     assert not cluster.ask_for(wanted).reasons
     assert cluster.submit("a", "y", blocks=9, copies=1).reasons[0].code == "no_path"
+
+
+def drain(cluster: Refit, switch: str) -> str:
+    """Ask for a switch, and say how that is decided."""
+
+    def state() -> str:
+        return maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"]).state
+
+    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+    cluster.until(lambda: state() != "draining")
+    return state()
+
+
+def test_a_change_of_model_waits_for_the_maintenance_of_its_twin_and_is_not_refused():
+    cluster = Refit(fabric("vs9 ws9 es9 fs9", "s", from_rack="vw", to_rack="ef"))
+    cluster.deploy("a", "x", copies=1)
+    assert drain(cluster, "f") == "ready"
+    wanted = with_a_larger(cluster.fabric, "e")
+    assert not cluster.ask_for(wanted).reasons
+    cluster.until(lambda: (wait := changes.waiting_for(cluster.situation)) and wait.reasons)
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.until(lambda: cluster.fabric == wanted and not cluster.leader.state.topology.change)
+    cluster.expect_nothing_lost()
+
+
+def needing_g_once_f_has_no_uplink(need: str) -> tuple[Refit, Fabric]:
+    """Return a cluster whose traffic or paused version can do without f's uplink or g, and not both."""
+    uplinks = "efg" if need == "paused" else "fg"
+    links = "vs9 ws9 es9 fs9 gs9 vt9 wt9 et9 ft9 gt9"
+    cluster = Refit(fabric(links, "we", from_rack="vw", to_rack=uplinks))
+    build = cluster.build("a", "x", blocks=9, copies=1)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset("e")))
+    cluster.settle()
+    if need == "paused":
+        cluster.change(intent.pause, "a", "tenant", paused=True)
+        assert cluster.submit("a", "y", blocks=9, copies=1) is None
+    racks = {"to_rack": uplinks.replace("f", ""), "unused_rack": "e"}
+    endpoints = {name: Endpoint(name, tuple(switches)) for name, switches in racks.items()}
+    return cluster, replace(cluster.fabric, endpoints={**cluster.fabric.endpoints, **endpoints})
+
+
+@pytest.mark.parametrize("need", ["traffic", "paused"])
+def test_a_drain_is_blocked_if_a_change_that_is_starting_counts_on_its_switch(need):
+    cluster, wanted = needing_g_once_f_has_no_uplink(need)
+    present = cluster.fabric
+    cluster._report = lambda machine: None  # The change waits for its new rack to be started.
+    assert not cluster.ask_for(wanted).reasons
+    assert drain(cluster, "g") == "blocked"
+    assert not cluster.ask_for(present).reasons
+    cluster.until(lambda: cluster.situation.admin_state("g") is AdminState.DRAINED, within_s=5)
+
+
+@pytest.mark.parametrize("need", ["traffic", "paused"])
+def test_a_change_is_refused_if_a_switch_that_it_counts_on_was_granted_during_its_trial(need):
+    cluster, wanted = needing_g_once_f_has_no_uplink(need)
+    slow = SlowJobs(cluster, lambda job: isinstance(job, CallJob))
+    leader, ticket = cluster.leader, cluster.apply(wanted)
+    cluster.until(lambda: slow.held)
+    assert drain(cluster, "g") == "ready"
+    slow.finish()
+    cluster.until(lambda: ticket in leader.answers)
+    assert leader.answers[ticket].reasons

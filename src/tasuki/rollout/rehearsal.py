@@ -137,6 +137,8 @@ def rehearse_drain(
     another drain has leave to cut off, once that has ended. If it costs nothing, give what must be stored
     for that to stay so.
     """
+    if reasons := harm_on_the_coming_fabric(situation, switches, allow_drops=allow_drops):
+        return Refusal(reasons)
     granted, draft = granted_switches(situation).union(switches), situation.draft()
     detours = {}
     for deployment, release in _at_stake(situation):
@@ -156,6 +158,33 @@ def rehearse_drain(
                 return Refusal(reasons)
         schedules.append(after.schedule())
     return Rehearsed(merged(schedules), detours)
+
+
+def harm_on_the_coming_fabric(
+    given: Situation, switches: Collection[str], *, allow_drops: bool = False
+) -> tuple[Reason, ...]:
+    """Say what a drain would cost once the planner has lost the links that it has been asked to give up."""
+    if not switches or not changes.is_ahead_of_the_planner(given.state):
+        return ()
+    coming, rerouted = changes.foreseen(given), []
+    state, lost_links = coming.state, coming.fabric.drained_links | coming.fabric.slowed_links
+    for name, newest in given.state.newest_generations().items():
+        release = state.release(newest.release)
+        if release and any(link <= newest.routing.lasting for link in lost_links):
+            rerouted.append((name, release))
+            for generation in state.generations_of(name):
+                del state.generations[generation.number]
+
+    absent_before = granted_switches(coming).difference(switches)
+    after = Walkthrough(coming, absent_before.union(switches))
+    if spoiled := _spoiled_rollout(coming, absent_before, coming, after, besides=None):
+        return (_needed_by(given, spoiled),)
+    before = Walkthrough(coming, absent_before) if rerouted else after
+    for name, release in rerouted:
+        old, new = (each.healed_routes(name, release) for each in (before, after))
+        if reasons := harm(old, new, allow_drops=allow_drops):
+            return tuple(replace(each, message=f"Links are about to go. {each.message}") for each in reasons)
+    return ()
 
 
 def rehearse_change(before: Situation, after: Situation, releases: Collection[int]) -> Refusal | None:
@@ -206,7 +235,7 @@ def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dic
 
 def is_anything_at_stake(situation: Situation) -> bool:
     """Say whether `rehearse_drain` has anything to look at."""
-    return any(_at_stake(situation))
+    return any(_at_stake(situation)) or changes.is_ahead_of_the_planner(situation.state)
 
 
 def _at_stake(situation: Situation) -> Iterator[tuple[Deployment, Release]]:

@@ -484,6 +484,7 @@ class Situation:
             state.under_maintenance(),
             state.may_drop(),
             self.switches_to_avoid(),
+            state.topology and state.topology.edition,
         )
 
     def setback(self, earlier: Setback | None, facts: Hashable, reasons: tuple[Reason, ...]) -> Setback:

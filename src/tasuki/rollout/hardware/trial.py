@@ -22,7 +22,8 @@ from tasuki.rollout import forecast, intent, rehearsal, rest
 from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.hardware.misfits import misfits
-from tasuki.rollout.indexed import IndexedTable
+from tasuki.rollout.hardware.records import RETIREMENT
+from tasuki.rollout.indexed import IndexedTable, Stamp
 from tasuki.rollout.jobs import (
     CallJob,
     Compiled,
@@ -35,6 +36,7 @@ from tasuki.rollout.jobs import (
     run_here,
     until,
 )
+from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of
 from tasuki.rollout.routes import NO_ROUTES, harm
@@ -136,9 +138,15 @@ def _try_once(
         if _links_and_fabric(situation.state) != _links_and_fabric(before.state):
             raise ConflictError("The fabric changed while this was being tried. Ask again.")
         decided, untried = decide(situation), situation.state.releases.keys() - before.state.releases.keys()
-        if isinstance(decided, Refusal) or not untried:
+        if isinstance(decided, Refusal):
             return decided
-        coming = changes.foreseen(replace(situation, state=decided))
+        changed = replace(situation, state=decided)
+        granted_since = rehearsal.granted_switches(situation) - rehearsal.granted_switches(before)
+        if reasons := rehearsal.harm_on_the_coming_fabric(changed, granted_since):
+            return Refusal(reasons)
+        if not untried:
+            return decided
+        coming = changes.foreseen(changed)
         return rehearsal.rehearse_change(situation, coming, untried) or decided
 
     outcome = yield from commit(decide_on_the_same_fabric)
@@ -243,10 +251,28 @@ def _run_with(splits: _Splits, procedure: Procedure[Outcome], network: Network) 
 
 
 def _cannot_restart(draft: Situation) -> Procedure[tuple[Reason, ...]]:
-    """Say why a switch that changes its model could not be drained at rest, even with its copies moved."""
+    """Say why a switch that changes its model could never be drained. It can wait for a maintenance."""
     remodelled = set(changes.topology_of(draft).difference.remodelled) - draft.state.under_maintenance()
-    if not remodelled:
-        return ()
+    reasons = (yield from _cannot_drain(draft, remodelled)) if remodelled else ()
+    if reasons and draft.state.maintenance.keys() - {RETIREMENT}:
+        return (yield from _cannot_drain(_with_switches_returned(draft), remodelled))
+    return reasons
+
+
+def _with_switches_returned(given: Situation) -> Situation:
+    """Return a draft in which every maintenance has ended, but that of the switches which are retired."""
+    draft = given.draft()
+    state = draft.state
+    state.maintenance = {name: each for name, each in state.maintenance.items() if name == RETIREMENT}
+    returned = given.state.requested() - state.requested()
+    for switch in returned.intersection(draft.switches_in(AdminState.DRAINING, AdminState.DRAINED)):
+        draft.transition(switch, Cause.RELEASED)
+    down = {name: since_s for name, since_s in given.observed.down.items() if name not in returned}
+    return replace(draft, observed=replace(given.observed, down=down, pipelines=Stamp()))
+
+
+def _cannot_drain(draft: Situation, remodelled: set[str]) -> Procedure[tuple[Reason, ...]]:
+    """Say why one of these switches could not be drained at rest, even with its copies moved."""
     calm, granted = rest.at_rest(draft), rehearsal.granted_switches(draft)
     walkthrough = Walkthrough(calm, granted)
     for switch in _most_needed_first(calm.state, remodelled)[:_MOST_RESTARTS_TRIED]:
