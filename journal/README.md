@@ -189,6 +189,7 @@ Some of these name a part that is still open.
 - [A late switch called copies excess](bug-a-late-switch-called-copies-excess.md)
 - [A late switch dropped what it caught up on](bug-a-late-switch-dropped-what-it-caught-up-on.md)
 - [A leader that reached no controller kept the lead](bug-a-leader-with-no-controller-kept-the-lead.md)
+- [A leader went on acknowledging into a deleted SQLite file](bug-a-deleted-sqlite-file-took-writes.md)
 - [A leave to drop that was withdrawn during a stop still stood](bug-a-leave-withdrawn-in-a-stop-stood.md)
 - [A link's drain failed requests with a bare 500](bug-a-links-drain-failed-requests-with-500.md)
 - [A link's drain left an acknowledged edit with no way to go live](bug-a-links-drain-stranded-an-edit.md)

@@ -30,6 +30,7 @@ class SqliteStore:
         self._path = path
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._connection: sqlite3.Connection | None = None
+        self._files: list[tuple[int, int] | None] = []
 
     async def get(self, key: str) -> bytes | None:
         return await self._run(lambda database: _get(database, key))
@@ -84,17 +85,39 @@ class SqliteStore:
     def _run_in_thread(self, work: Callable[[sqlite3.Connection], T]) -> T:
         try:
             if self._connection is None:
-                self._connection = sqlite3.connect(self._path, _LOCK_TIMEOUT_S, isolation_level=None)
-                self._connection.executescript(_SET_UP)
-            return work(self._connection)
+                self._connection = self._connect()
+            outcome = work(self._connection)
+            # SQLite goes on writing to a file that has been deleted, where no later process would look.
+            if self._identify_files() != self._files:
+                raise FileNotFoundError("its files have been deleted or replaced")
+            return outcome
         except (sqlite3.Error, OSError) as error:
             self._disconnect()
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
+
+    def _connect(self) -> sqlite3.Connection:
+        """Makes no empty store in place of one that it has had. That is for a restore to do."""
+        url = f"{self._path.absolute().as_uri()}?mode={'rw' if self._files else 'rwc'}"
+        self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)
+        self._connection.executescript(_SET_UP)
+        self._files = self._identify_files()
+        return self._connection
+
+    def _identify_files(self) -> list[tuple[int, int] | None]:
+        return [_identity(self._path), _identity(Path(f"{self._path}-wal"))]
 
     def _disconnect(self) -> None:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+
+
+def _identity(path: Path) -> tuple[int, int] | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_dev, status.st_ino
 
 
 def _get(database: sqlite3.Connection, key: str) -> bytes | None:

@@ -1,0 +1,37 @@
+"""A process that has SQLite's file open notices when that is deleted or replaced."""
+
+import pytest
+
+from tasuki.errors import UnavailableError
+from tasuki.store import open_store
+from tasuki.store.backends.interface import Write
+
+
+@pytest.mark.parametrize("lost", ["store.db*", "store.db", "store.db-wal"])
+async def test_nothing_is_acknowledged_into_a_deleted_file(tmp_path, lost):
+    async with open_store(f"sqlite:{tmp_path / 'store.db'}") as store:
+        await store.swap("head", None, b"1", Write())
+        for file in tmp_path.glob(lost):
+            file.unlink()
+        with pytest.raises(UnavailableError, match="deleted or replaced"):
+            await store.swap("head", b"1", b"2", Write())
+
+
+async def test_a_lost_file_is_made_anew_only_by_a_restore_and_is_then_followed(tmp_path):
+    url = f"sqlite:{tmp_path / 'store.db'}"
+    async with open_store(url) as store, open_store(url) as other:
+        await store.swap("head", None, b"lost", Write())
+        await other.get("head")
+        for file in tmp_path.glob("store.db*"):
+            file.unlink()
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                await store.get("head")
+        assert not list(tmp_path.iterdir())
+        async with open_store(url) as restoring:
+            await restoring.swap("head", None, b"restored", Write())
+            with pytest.raises(UnavailableError):
+                await other.get("head")
+            assert await store.swap("head", b"lost", b"next", Write()) == b"restored"
+            await restoring.swap("head", b"restored", b"later", Write())
+        assert await other.get("head") == b"later"
