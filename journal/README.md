@@ -124,7 +124,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)
 - [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
-- [Packet-ins expire while no leader fetches them](bug-packet-ins-expire-between-two-terms.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Real cuts still cost packets, and are counted late](bug-real-cuts-still-cost-packets-and-time.md)
 - [With no leader, the crash of an owner's domain can stop every flow](bug-the-crash-of-an-owners-domain-stops-its-flows.md)
@@ -409,6 +408,7 @@ Some of these name a part that is still open.
 - [One write to a large group killed the switches that ran it](bug-a-group-write-killed-switches.md)
 - [Others' waves starved a flip, and got its release placed again](bug-waves-starved-a-flip.md)
 - [Over P4Runtime, an entry for a masked key never matched](bug-a-masked-key-never-matched.md)
+- [Packet-ins expired while no leader fetched them](bug-packet-ins-expire-between-two-terms.md)
 - [Packet-ins on their way to a controller were lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
 - [Packet-outs that repeated a field held up a neighbour's writes](bug-packet-outs-stalled-the-leader.md)
 - [Packet-outs vanished when the leader changed](bug-packet-outs-vanished-with-the-leader.md)

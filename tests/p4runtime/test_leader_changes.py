@@ -12,9 +12,11 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.forwarding.cpu_port import LONGEST_WAIT_S
 from tasuki.wire.p4runtime import relay
 from tests.p4runtime.conftest import Switch
-from tests.support.cluster import FABRIC, Rig, running_rig
+from tests.support.cluster import FABRIC, RACKS, Rig, running_rig
+from tests.support.network import datagram
 from tests.support.p4runtime import CPU_PORT, INSERT, Controller, action, connected, exact, frame
 from tests.support.programs.lab import Shape, route
 from tests.support.waiting import PATIENCE_S, eventually
@@ -103,7 +105,6 @@ def test_a_store_that_lacks_only_a_write_freezes_the_leader(tmp_path):
         eventually(lambda: client.cluster().frozen)
 
 
-@pytest.mark.xfail(reason="Packet-ins wait for 1 s, whoever keeps them waiting.")
 def test_packet_ins_outlast_a_leader_that_fetches_none_for_a_while(switch):
     controller, leader = switch.primary(), switch.rig.client.cluster().leader
     controller.write((INSERT, exact("hosts", 9, action("forward", CPU_PORT))))
@@ -114,3 +115,27 @@ def test_packet_ins_outlast_a_leader_that_fetches_none_for_a_while(switch):
     eventually(lambda: switch.rig.client.deployment(switch.name).delivered == 5)
     time.sleep(2)  # Drops are reported after deliveries.
     assert not switch.rig.client.deployment(switch.name).drops
+
+
+def test_so_they_do_a_change_of_leader(switch, tmp_path):
+    address = switch.stack.enter_context(connected(tmp_path, switch.name))
+    controller, cluster = switch.stack.enter_context(Controller(address)), switch.rig.client.cluster()
+    controller.bid(1)
+    controller.write((INSERT, exact("hosts", 9, action("forward", CPU_PORT))))
+
+    def next_packet() -> bytes:
+        while not (response := controller.receive()).HasField("packet"):
+            pass
+        return response.packet.payload
+
+    host, port = switch.rig.client.endpoint(RACKS[0]).vxlan.split(":")
+    switch.send(frame(9))
+    assert next_packet() == frame(9)
+    switch.rig.cluster.signal(signal.SIGSTOP, *cluster.orchestrators)
+    time.sleep(LONGEST_WAIT_S)  # Its last fetch has ended by now.
+    for mark in range(5):
+        switch.host.sendto(datagram(switch.vni, frame(9, mark=mark)), (host, int(port)))
+    time.sleep(2 * LONGEST_WAIT_S)
+    switch.rig.cluster.signal(signal.SIGKILL, cluster.leader)
+    switch.rig.cluster.signal(signal.SIGCONT, *cluster.orchestrators.keys() - {cluster.leader})
+    assert [next_packet() for _ in range(5)] == [frame(9, mark=mark) for mark in range(5)]

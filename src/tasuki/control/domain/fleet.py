@@ -207,6 +207,9 @@ class Fleet:
             await self._ask(endpoint, order, _FETCH_WAIT_S), type=list[tuple[Origin, bytes]]
         )
 
+    async def leave_packets_in_unread(self, endpoint: str, deployment: str) -> None:
+        await self._ask(endpoint, externs.UnreadOrder(deployment))
+
     async def settle_packets_in(self, endpoint: str, missed: Mapping[str, int | None]) -> None:
         await self._ask(endpoint, externs.SettleOrder(missed))
 

@@ -1,7 +1,8 @@
 """A controller's stream: arbitration, packet-in and packet-out, digests and idle time-outs.
 
 Packet-ins wait at the CPU port's endpoint, and are fetched only while a controller has room for them. So one
-that stops reading costs the leader a bounded queue, and what it misses is counted at the endpoint.
+that stops reading costs the leader a bounded queue, and what it misses is counted at the endpoint. That keeps
+them for a leader that is away, so it is told when it is the controller that does not read.
 
 Packet-outs are numbered. A relay is told which have been dealt with, and sends the others again to the next
 leader. The endpoint passes over a number that it has had, so each packet enters once.
@@ -12,6 +13,7 @@ To take a new kind of request, name its handler in `_REQUESTS`. To send a new ki
 
 import asyncio
 import contextlib
+import contextvars
 import secrets
 import time
 from collections import deque
@@ -27,7 +29,7 @@ from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.loans import Loan, Loans
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
-from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.errors import ConflictError, NotFoundError, TasukiError, UnavailableError
 from tasuki.forwarding.cpu_port import LONGEST_WAIT_S, MOST_PPS, Origin
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.pipeline import Pipeline
@@ -43,6 +45,9 @@ _SEND_WITHIN_S = 2.0
 _CATCH_UP_WITHIN_S = 0.25
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
+
+_last_words: set[asyncio.Task[None]] = set()
+"""They outlast their streams, and the event loop does not keep a task alive."""
 
 
 class Controller:
@@ -342,8 +347,19 @@ async def _fetch_packets_in(switch: Switch) -> None:
     wanted_until_s: dict[str, float] = {}
 
     async def fetch_from(endpoint: str) -> None:
-        while time.monotonic() < wanted_until_s[endpoint]:
-            await (_fetch_once(switch, endpoint) if _may_fetch(switch) else asyncio.sleep(_RETRY_AFTER_S))
+        expects_a_reader = False
+        try:
+            while time.monotonic() < wanted_until_s[endpoint]:
+                if _may_fetch(switch):
+                    expects_a_reader = True
+                    await _fetch_once(switch, endpoint)
+                    continue
+                if expects_a_reader and not _may_soon_fetch(switch):
+                    expects_a_reader = not await _say_unread(switch, endpoint)
+                await asyncio.sleep(_RETRY_AFTER_S)
+        finally:
+            if expects_a_reader and not switch.controllers.were_cut_off(time.monotonic()):
+                _say_unread_if_the_term_lasts(switch, endpoint)
         del wanted_until_s[endpoint]
 
     async with asyncio.TaskGroup() as tasks:
@@ -366,6 +382,33 @@ def _may_fetch(switch: Switch) -> bool:
     """Each role's primary gets every packet. Only one that stays behind is passed over."""
     receivers = _receivers(switch)
     return any(each.has_room for each in receivers) and not any(each.is_catching_up for each in receivers)
+
+
+def _may_soon_fetch(switch: Switch) -> bool:
+    is_catching_up = any(each.is_catching_up for each in _receivers(switch))
+    return is_catching_up or switch.controllers.were_cut_off(time.monotonic())
+
+
+async def _say_unread(switch: Switch, endpoint: str) -> bool:
+    """Return whether the endpoint has heard it."""
+    try:
+        await switch.leader.fleet.leave_packets_in_unread(endpoint, switch.found.id)
+    except TasukiError:
+        return False
+    return True
+
+
+def _say_unread_if_the_term_lasts(switch: Switch, endpoint: str) -> None:
+    """Streams also end with their term, and their controllers then read on from the next leader."""
+
+    async def wait_and_say() -> None:
+        try:
+            await asyncio.wait_for(switch.leader.term.lost(), LONGEST_WAIT_S)
+        except TimeoutError:
+            await _say_unread(switch, endpoint)
+
+    _last_words.add(task := asyncio.create_task(wait_and_say(), context=contextvars.Context()))
+    task.add_done_callback(_last_words.discard)
 
 
 async def _fetch_once(switch: Switch, endpoint: str) -> None:

@@ -79,11 +79,21 @@ async def answer(device: Device, query: Query) -> bytes:
             return b""
         case externs.SampleOrder(deployment, goes_on):
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
+        case externs.PacketInOrder() | externs.UnreadOrder() | externs.SettleOrder():
+            return await _packets_in(device, query)
+
+
+async def _packets_in(
+    device: Device, order: externs.PacketInOrder | externs.UnreadOrder | externs.SettleOrder
+) -> bytes:
+    match order:
         case externs.PacketInOrder(deployment, wait_s, loan):
             return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s, loan))
+        case externs.UnreadOrder(deployment):
+            device.node.cpu_ports.note_unread(deployment)
         case externs.SettleOrder(missed):
             device.node.cpu_ports.settle(missed)
-            return b""
+    return b""
 
 
 async def _counters(

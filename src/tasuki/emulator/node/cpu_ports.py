@@ -75,7 +75,10 @@ class CpuPorts:
 
         A fetch that has waited takes nothing, since the stream that it was for may have ended meanwhile.
         """
-        if queue := self._queues.get(deployment):
+        queue = self._queues.setdefault(deployment, ControllerQueue(now_s := time.monotonic()))
+        queue.hear_from_leader(now_s, has_a_reader=True)
+        self._expire_later()
+        if queue:
             frames = queue.take(_MOST_IN_A_FETCH)
             self._loans[loan] = _Loan(deployment, len(frames))
             return frames
@@ -83,6 +86,11 @@ class CpuPorts:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(arrival.wait(), wait_s)
         return []
+
+    def note_unread(self, deployment: str) -> None:
+        """The leader is there, and fetches nothing for want of a controller that reads."""
+        if deployment in self._queues:
+            self._queues[deployment].hear_from_leader(time.monotonic(), has_a_reader=False)
 
     def settle(self, missed: Mapping[str, int | None]) -> None:
         """Count what controllers have missed of each loan, once. None renews a loan."""

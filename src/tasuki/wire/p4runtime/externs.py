@@ -247,6 +247,12 @@ class PacketInOrder(_Query, frozen=True):
     loan: str
 
 
+class UnreadOrder(_Query, frozen=True):
+    """Says that no controller reads a deployment's packet-ins, until they are next fetched."""
+
+    deployment: str
+
+
 class SettleOrder(_Query, frozen=True):
     """Says how many packet-ins of each loan a controller has missed, or None while some still wait."""
 
@@ -269,6 +275,7 @@ Order = (
     | SampleOrder
     | PacketOutOrder
     | PacketInOrder
+    | UnreadOrder
     | SettleOrder
 )
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
