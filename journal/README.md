@@ -111,7 +111,6 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
-- [A frame that grew too large got no ICMP as its rack restarted](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
 - [A frozen machine wakes, and its replaced owner runs a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
@@ -176,6 +175,7 @@ Some of these name a part that is still open.
 - [A file that another user had left received the secrets](bug-a-planted-file-got-the-secrets.md)
 - [A flipped bit spread to an etcd member that was long away, and the sound one was wiped](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A forbidden sender filled a tenant's socket](bug-a-forbidden-sender-filled-a-tenants-socket.md)
+- [A frame that grew too large got no ICMP, as its rack restarted or after it was buffered](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
 - [A gNMI subscriber was never told of ports that an edit adds or removes](bug-a-subscriber-missed-new-ports.md)
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
 - [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)

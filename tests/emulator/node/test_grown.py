@@ -1,5 +1,6 @@
 """A packet that its program makes too large is answered, and those that fit are still carried."""
 
+import asyncio
 from dataclasses import replace
 
 from scapy.layers.inet import ICMP, IP, TCP, IPerror, TCPerror
@@ -8,8 +9,9 @@ from scapy.layers.l2 import Ether
 from tasuki import p4
 from tasuki.emulator.engine import Segment, fingerprint
 from tasuki.emulator.node.grown import MOST_REMEMBERED_FRAMES, Memory
-from tasuki.forwarding import Binding, Deliver, Forward, Ingress, Run
+from tasuki.forwarding import Binding, Deliver, Forward, Hop, Ingress, Resume, Run
 from tasuki.forwarding.packets import record
+from tests.emulator.node.test_hosts import socket_keeper_apart
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, Graph, stateless
 from tests.support.network import datagram
 from tests.support.programs import samples
@@ -107,6 +109,47 @@ async def test_just_the_frames_that_grew_are_answered_though_the_program_hid_wha
         await until(lambda: rig.counts()["entered"] == 40)
     await until(lambda: len(rig.received) >= 40)
     assert answers(rig) == [(VNI, port) for port in range(1001, 1020, 2)]
+
+
+async def test_a_frame_that_grows_is_answered_though_its_rack_has_restarted_since_it_entered(start_rig):
+    rig = await start_rig(segments=tunnel_segment, elsewhere={"west"})
+    with socket_keeper_apart(rig.directory.nodes["west"].process_probe):
+        west = await rig.start_late("west")
+        await rig.flip(stateless(1, deliver_to=rig.deliver_to, growth_bytes=TUNNEL_BYTES))
+        asyncio.get_running_loop().remove_reader(west._hosts._notices)  # The report comes too late for it.
+        rig.send(frame_to(WRAPPED, 5, TENANT_MTU_BYTES))
+        await until(lambda: rig.counts()["too_big"])
+        await west.leave()
+        rig.kill("west")
+        await rig.start_late("west")
+        await rig.flip(stateless(2, deliver_to=rig.deliver_to, growth_bytes=TUNNEL_BYTES))
+        await until(lambda: rig.received)
+    assert answers(rig) == [(VNI, 5)]
+    assert Ether(rig.received[0][8:])[ICMP].nexthopmtu == TENANT_MTU_BYTES - TUNNEL_BYTES - 14
+
+
+def growing_on_a(generation, *, by, **options):
+    """Its second port leads elsewhere, so the rack goes on sending to it when the first has no hop."""
+    graph = Graph(generation, growth_bytes=TUNNEL_BYTES, **options)
+    deliver = graph.add("east", Deliver(2))
+    groups = {port: (graph.add(node, Forward(), {0: (deliver,)}),) for port, node in ((2, by), (3, "d"))}
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Run(0, 1), groups),)})
+    return graph
+
+
+async def test_so_is_one_that_had_to_be_buffered_once_it_had_grown(start_rig):
+    rig = await start_rig(segments=tunnel_segment)
+    await rig.flip(growing_on_a(1, by="b", deliver_to=rig.deliver_to).routes())
+    rig.kill("b")
+    rig.send(frame_to(PLAIN, 4, TENANT_MTU_BYTES))
+    await until(lambda: rig.progress(1)["a"].buffered)
+    rig.send(frame_to(WRAPPED, 5, TENANT_MTU_BYTES))
+    await until(lambda: rig.progress(1)["a"].admitted["west"] == 2)
+    graph = growing_on_a(2, by="d", deliver_to=rig.deliver_to)
+    graph.add("a", Resume(1, 0, 2), {0: (Hop("d", 0),)})
+    await rig.flip(graph.routes())
+    await until(lambda: len(rig.received) == 2)
+    assert answers(rig) == [(VNI, 5)]
 
 
 def remembering(frames):

@@ -38,6 +38,7 @@ from tasuki.forwarding import (
     Invited,
     NodeMachine,
     NodeRoutes,
+    Outgrown,
     Page,
     Progress,
     Register,
@@ -163,6 +164,8 @@ class Node:
                     deadline_s = 0
                     self.has_left = self._links.say_goodbye() and self._machine.deliver_all()
             await asyncio.sleep(_GOODBYE_POLL_S)
+        if self._hosts:
+            self._hosts.bequeath_large_frames()
 
     @contextlib.contextmanager
     def exclusive(self) -> Iterator[None]:
@@ -475,6 +478,8 @@ class Node:
             self._open_invited_ports(notice.generation)
         elif isinstance(notice, Grown):
             self._grown.report(notice, time.monotonic())
+        elif isinstance(notice, Outgrown):
+            self._loop.call_soon(self._grown.report_outgrown, notice)  # No packet need wait for the search.
         elif isinstance(notice, Rewritten):
             self._grown.remember(notice)
         elif isinstance(notice, PacketsIn):

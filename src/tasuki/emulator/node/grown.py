@@ -11,23 +11,30 @@ packet carries nothing that would name it. So it is traced back, by fingerprints
 
 So the frame that is answered is one from which the program made the very bytes that went on to be dropped.
 Each is answered once, however many of its copies have grown.
+
+A packet that is buffered gets its link later, and only then is found too large. It cannot have left the
+switch that made it, so that looks it up in its own memory. An endpoint that is asked to restart leaves its
+latest frames to its successor, with the socket to which the reports come.
 """
 
 import asyncio
+import contextlib
+import itertools
 import socket
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
+import msgspec
 import structlog
 
 from tasuki.emulator.engine import fingerprint
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.fabric import Port
-from tasuki.forwarding import Grown, MayGrow, NodeMachine, NodeRoutes, Rewritten
+from tasuki.forwarding import Grown, MayGrow, NodeMachine, NodeRoutes, Outgrown, Rewritten
 from tasuki.forwarding.packets import TRACE_BODY, Allowance, split_records
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import GrownPacket, notice_socket, send_grown, take_notices
@@ -39,6 +46,8 @@ _REPORTS_PER_S = 250
 _SEARCH_SHARE, _SAVED_FOR_S = 0.05, 4.0
 # No search takes longer by itself. The rest was a collection of the whole process's garbage.
 _LONGEST_SEARCH_S = 0.04
+# So many fit in a note for a successor, with enough of each to quote its headers.
+_MOST_BEQUEATHED_FRAMES, _BEQUEATHED_BYTES = 512, 160
 
 _Original = TypeVar("_Original")
 
@@ -81,6 +90,11 @@ class Memory(Generic[_Original]):
         spent_s = min(time.thread_time() - started_s, _LONGEST_SEARCH_S)
         self._searched_until = max(self._searched_until, now - _SAVED_FOR_S) + spent_s / _SEARCH_SHARE
         return found.pop() if found else None
+
+    def latest(self) -> Iterator[bytes]:
+        """Yields its records' bodies, the newest first."""
+        for lot in reversed(self._lots):
+            yield from reversed([body for _, body in split_records(lot.records)])
 
     def _newest_first(self) -> Iterator[Mapping[int, list[_Original]]]:
         for lot in reversed(self._lots):
@@ -146,17 +160,39 @@ class GrownTracer:
             surplus_bytes = size_bytes - routes.tenant_mtu_bytes
             self._send([routes], GrownPacket(routes.deployment, grown.step, came_as, port, surplus_bytes))
 
+    def report_outgrown(self, outgrown: Outgrown) -> None:
+        routes, now = outgrown.routes, time.monotonic()
+        allowance = self._allowances.setdefault(routes.deployment, Allowance(_REPORTS_PER_S, 0))
+        steps = sorted((step for name, step in self._memories if name == routes.deployment), reverse=True)
+        for _, frame in split_records(outgrown.records):
+            if len(frame) <= outgrown.most_bytes:
+                continue
+            if not allowance.spend(0, now):
+                return
+            surplus_bytes = len(frame) - routes.tenant_mtu_bytes
+            for step in steps:
+                if self._pass_back(
+                    GrownPacket(routes.deployment, step + 1, fingerprint(frame), 0, surplus_bytes)
+                ):
+                    break
+
     def _trace_back(self, sock: socket.socket) -> None:
         if not (packets := take_notices(self._directory, sock).grown):
             return
         with self._turn():
             pass  # No packet need wait for the search.
         for packet in packets:
-            memory = self._memories.get((packet.deployment, packet.step - 1))
-            if memory and (original := memory.take(packet.fingerprint)):
-                came_as, port = original
-                earlier = packet._replace(step=packet.step - 1, fingerprint=came_as, port=port)
-                self._send(self._machine.routes_of(packet.deployment), earlier)
+            self._pass_back(packet)
+
+    def _pass_back(self, packet: GrownPacket) -> bool:
+        """Reports what a packet was made from, if it was made here. Says whether it was."""
+        memory = self._memories.get((packet.deployment, packet.step - 1))
+        if not (memory and (original := memory.take(packet.fingerprint))):
+            return False
+        came_as, port = original
+        earlier = packet._replace(step=packet.step - 1, fingerprint=came_as, port=port)
+        self._send(self._machine.routes_of(packet.deployment), earlier)
+        return True
 
     def _send(self, generations: Iterable[NodeRoutes], packet: GrownPacket) -> None:
         nodes: set[str] = set()
@@ -170,10 +206,26 @@ def _read_rewritten(body: bytes) -> tuple[int, tuple[int, int]]:
     return left_as, (came_as, port)
 
 
-class GrownAnswerer:
-    """An endpoint's side."""
+class _Start(NamedTuple):
+    """The first bytes of a frame."""
 
-    def __init__(self) -> None:
+    fingerprint: int
+    size_bytes: int
+    content: bytes
+
+
+_Bequest = list[tuple[str, Port, list[_Start]]]
+
+
+class GrownAnswerer:
+    """An endpoint's side. It begins with what its predecessor's `bequest` returned, if that left any."""
+
+    def __init__(self, inherited: bytes = b"") -> None:
+        self._inherited: dict[tuple[str, int, int], tuple[Port, _Start]] = {}
+        with contextlib.suppress(msgspec.DecodeError):
+            for deployment, port, starts in msgspec.msgpack.decode(inherited, type=_Bequest):
+                for start in starts:
+                    self._inherited[deployment, port.port, start.fingerprint] = port, start
         self._memories: defaultdict[tuple[str, Port], Memory[bytes]] = defaultdict(
             lambda: Memory(lambda frame: (fingerprint(frame), frame))
         )
@@ -186,6 +238,15 @@ class GrownAnswerer:
             if deployments_by_vni.get(port.vni) != deployment:
                 del self._memories[deployment, port]
 
+    def bequest(self) -> bytes:
+        """Returns each port's latest frames, for a successor. It is empty if there are none."""
+        bequest: _Bequest = []
+        for (deployment, port), memory in self._memories.items():
+            frames = itertools.islice(memory.latest(), _MOST_BEQUEATHED_FRAMES // len(self._memories))
+            starts = [_Start(fingerprint(frame), len(frame), frame[:_BEQUEATHED_BYTES]) for frame in frames]
+            bequest.append((deployment, port, starts))
+        return msgspec.msgpack.encode(bequest) if bequest else b""
+
     def answer(self, packet: GrownPacket) -> tuple[Port, bytes] | None:
         """Returns the ICMP and its port, if the packet came in here and is IP."""
         for (deployment, port), memory in self._memories.items():
@@ -193,4 +254,8 @@ class GrownAnswerer:
             if is_its_port and (frame := memory.take(packet.fingerprint)):
                 icmp = answer_too_big(frame, len(frame) - packet.surplus_bytes)
                 return (port, icmp) if icmp else None
+        if inherited := self._inherited.pop((packet.deployment, packet.port, packet.fingerprint), None):
+            port, start = inherited
+            icmp = answer_too_big(start.content, start.size_bytes - packet.surplus_bytes)
+            return (port, icmp) if icmp else None
         return None

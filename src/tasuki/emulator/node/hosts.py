@@ -27,6 +27,7 @@ from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
+from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 
@@ -55,7 +56,9 @@ class Hosts:
         self._has_left = False
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}
-        self._grown = GrownAnswerer()
+        self._keeper, self._name_for_frames = addresses.process_probe, f"{name}'s large frames"
+        frames, sockets = take_sockets(self._keeper, self._name_for_frames) if self._keeper else (b"", [])
+        self._grown = GrownAnswerer(frames)
         self._deliveries: dict[int, Port] = {}
         self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
         self._measured_at = time.monotonic()
@@ -63,7 +66,9 @@ class Hosts:
         self._offered: Counter[int] = Counter()
         self._next_step: asyncio.TimerHandle | None = None
         self._next_look: asyncio.TimerHandle | None = None
-        self._notices, self._loop = notice_socket(directory, name), asyncio.get_running_loop()
+        self._notices = sockets[0] if sockets else notice_socket(directory, name)
+        self._notices.setblocking(False)
+        self._loop = asyncio.get_running_loop()
         self._watch_intake()
 
     def close(self) -> None:
@@ -84,6 +89,12 @@ class Hosts:
             self._datapath.stop_intake(sock.fileno())
         self._has_left = True
         self._intake.bequeath()
+
+    def bequeath_large_frames(self) -> None:
+        """Lets the next process answer those of this one's frames that are yet to grow too large."""
+        if self._keeper and (frames := self._grown.bequest()):
+            with contextlib.suppress(OSError):
+                leave_sockets(self._keeper, self._name_for_frames, frames, [self._notices])
 
     @property
     def sender_rules(self) -> tuple[SenderRule, ...]:

@@ -4,7 +4,7 @@ from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
 from tasuki.forwarding.machine.registers import Cells, StandbyRoute
-from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Rewritten, TooBig
+from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
 
 __all__ = [
     "NO_DEPLOYMENT",
@@ -19,6 +19,7 @@ __all__ = [
     "NodeMachine",
     "Notice",
     "Outbox",
+    "Outgrown",
     "Rewritten",
     "StandbyRoute",
     "TooBig",

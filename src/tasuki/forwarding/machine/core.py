@@ -25,7 +25,7 @@ from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, NewCells, Registers, StandbyRoute
 from tasuki.forwarding.machine.standbys import Standbys
-from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Rewritten, TooBig, Traffic
+from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
     Ahead,
     Bind,
@@ -79,7 +79,7 @@ class Invited:
     generation: int
 
 
-Notice = Delivery | TooBig | MayGrow | Rewritten | Grown | PacketsIn | HangUp | Changed | Invited
+Notice = Delivery | TooBig | MayGrow | Rewritten | Grown | Outgrown | PacketsIn | HangUp | Changed | Invited
 
 
 class NodeMachine:

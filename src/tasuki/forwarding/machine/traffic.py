@@ -98,6 +98,15 @@ class Rewritten:
 
 
 @dataclass(frozen=True, slots=True)
+class Outgrown:
+    """Packets that had waited here. Those over `most_bytes` are too large for the link that they have got."""
+
+    routes: NodeRoutes
+    records: bytes
+    most_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
 class Grown:
     """Traces of frames that a step has made too large for their link: counted, and yet to be answered."""
 
@@ -116,7 +125,7 @@ class Traffic:
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self.for_hosts: list[Delivery | TooBig | MayGrow | Rewritten | Grown | PacketsIn] = []
+        self.for_hosts: list[Delivery | TooBig | MayGrow | Rewritten | Grown | Outgrown | PacketsIn] = []
         self.deliveries: dict[int, Port] = {}
         self.buffer = PacketBuffer()
         self.strays = Strays()
@@ -274,11 +283,20 @@ class Traffic:
             batch = self.buffer.take(end)
             self._book(end.vertex, -batch.packets)
             self._book(vertex, batch.packets)
+            if vertex.next_hop(0):
+                self._fitting(batch, vertex, 0, self._exit(vertex, 0))  # The loop drops the others.
             turn_bytes += self._put_back(self._readdress(batch, vertex, 0, Exit(_OWN, vertex.tag)))
         self.sort_output()
 
     def _readdress(self, batch: Batch, vertex: Vertex, group: int, exit_: Exit) -> Batch:
         return Batch(*self.loop.readdress(*batch, vertex.tag, group, exit_))
+
+    def _fitting(self, batch: Batch, vertex: Vertex, group: int, exit_: Exit) -> Batch:
+        """Readdresses the packets that fit an exit, and has the senders of the others told."""
+        fitting = self._readdress(batch, vertex, group, exit_)
+        if fitting.packets < batch.packets:
+            self.for_hosts.append(Outgrown(vertex.generation.routes, batch.records, exit_.most_bytes))
+        return fitting
 
     def _pieces(self, batch: Batch, most_bytes: int = PIECE_BYTES) -> list[Batch]:
         return [Batch(*piece) for piece in self.loop.divide(*batch, most_bytes)]
@@ -613,7 +631,7 @@ class Traffic:
         """The group must have a live hop."""
         exit_ = self._exit(vertex, group)
         for piece in pieces:
-            fitting = self._readdress(piece, vertex, group, exit_)
+            fitting = self._fitting(piece, vertex, group, exit_)
             if fitting.packets < piece.packets:
                 self._count_out(vertex.tag, "too_big", piece.packets - fitting.packets)
             if fitting.packets:
@@ -722,12 +740,15 @@ class Traffic:
 
 
 def _large_bytes(vertex: Vertex, run: Run) -> int:
-    """Returns the size above which a frame that leaves this entry may outgrow a link in a later step."""
+    """Returns the size above which a frame that leaves this entry may yet outgrow a link.
+
+    It may in a later step. After the last it may too, if it gets its link only once it has waited.
+    """
     routes = vertex.generation.routes
-    is_last = run.segment + 1 == len(routes.segment_hosts) and PASS_PORT not in vertex.entry.groups
-    if is_last or not routes.segment_hosts:
+    if not routes.segment_hosts:
         return LARGEST_PACKET_BYTES
-    return routes.tenant_mtu_bytes - routes.growth_bytes
+    is_last = run.segment + 1 == len(routes.segment_hosts) and PASS_PORT not in vertex.entry.groups
+    return routes.tenant_mtu_bytes - (0 if is_last else routes.growth_bytes)
 
 
 def _entrance_key(vertex: Vertex, ingress: Ingress) -> int | str:
