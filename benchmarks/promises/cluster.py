@@ -1,6 +1,7 @@
 """The two ways in from outside: the HTTP API, and the processes that `tasuki up` lists."""
 
 import contextlib
+import copy
 import http.client
 import json
 import os
@@ -71,6 +72,21 @@ class Api:
                 return Answer(status, document, began, asked, time.time(), doubts)
             time.sleep(0.02 if status == 307 else 0.15)
         return Answer(NO_ANSWER, {}, began, asked, time.time(), doubts)
+
+    def pinned(self) -> list["Api"]:
+        """One for each orchestrator."""
+        pinned = [copy.copy(self) for _ in self._addresses]
+        for api, address in zip(pinned, self._addresses, strict=True):
+            api._addresses = [address]
+        return pinned
+
+    def leads_as(self) -> str | None:
+        """The name of its first orchestrator, if that answers as the leader at one attempt."""
+        self._leader = self._addresses[0]
+        status, cluster = self._attempt(
+            "GET", "/v1/cluster", None, {"Authorization": f"Bearer {self._token}"}
+        )
+        return cluster["leader"] if status == 200 else None
 
     def _attempt(self, method: str, path: str, payload: bytes | None, headers: Note) -> tuple[int, Any]:
         timeout_s = 4 if method == "GET" else 45

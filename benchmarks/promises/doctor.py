@@ -15,6 +15,7 @@ import numpy as np
 
 from . import errands
 from .machines import CONTROL_MACHINES, NODE_MACHINES
+from .overload import GREEDY, MODEST
 from .probes import CONTROLLED, MIRROR, TALLY, WRITTEN
 from .record import Note, Record, read_record
 from .verdicts import PROMISES, TARGETS, Check
@@ -352,8 +353,9 @@ def _lose_beside_a_stop(at_s: float, until_s: float) -> Lie:
 
 def _stall_under_a_lasting_fault(record: Record) -> None:
     _stall_a_rollout(record)
-    fault = {"role": "switch", "how": "kill", "names": ["a switch"], "at": 0, "until": np.inf}
-    record.notes["fault"] = [fault | {"is_lasting": True}]
+    record.notes["fault"] = [
+        {"role": "switch", "how": "kill", "names": ["a switch"], "at": 0, "until": np.inf}
+    ]
 
 
 def _overcount_long_after_a_failure(record: Record) -> Record:
@@ -664,7 +666,138 @@ def _steer(action: str, **read: object) -> Lie:
     return lie
 
 
+def _place(record: Record, name: str, **fields: object) -> None:
+    """All along, the deployment ran on the last two switches alone, unless `fields` say more."""
+    hosts = _switches(record)[-2:]
+    record.notes["copies"] = []
+    routed = {"name": name, "hosts": [hosts], "stateful": [0], "nodes": hosts, "asked": 0, "ended": 0}
+    record.notes["routed"] = [routed | fields]
+
+
+def _beside_a_bystander(lie: Lie, name: str = "probe.pulse") -> Lie:
+    """The switch that the other lie has fail is on none of the deployment's routes."""
+
+    def stricter(record: Record) -> None:
+        lie(record)
+        _place(record, name)
+
+    return stricter
+
+
+def _amid_a_fault(lie: Lie, role: str, how: str, switch: int = 0) -> Lie:
+    """One fault lasts for the whole run. The errands' deployments have the last two switches."""
+
+    def stricter(record: Record) -> None:
+        lie(record)
+        span = {"at": record.setup["at"], "struck": record.setup["at"], "until": record.sent["at"][-1] + 999}
+        record.notes["fault"] = [{"role": role, "how": how, "names": [_switches(record)[switch]], **span}]
+        _place(record, errands.METERED)
+        record.notes["routed"] += [
+            record.notes["routed"][0] | {"name": n} for n in (errands.STEERED, WRITTEN)
+        ]
+
+    return stricter
+
+
+def _slip_beside_a_stateless_host(record: Record) -> None:
+    """The switch that crashes runs a segment, but not that with the register."""
+    _repeat_count(1)(record)
+    _place(record, "probe.pulse", hosts=[_switches(record)[-2:], _switches(record)[:1]])
+
+
+def _set_back_as_two_bystanders_crash(record: Record) -> None:
+    _beside_a_bystander(_set_a_register_back)(record)
+    record.notes["fault"][0]["names"] = _switches(record)[:2]
+
+
+def _swap_counts_in_a_crash(record: Record) -> None:
+    """A holder crashes and no write is lost, but two packets meet the register in the wrong order."""
+    _fail(record, "switch", _switches(record)[-1:], 0.5)
+    _place(record, "probe.pulse")
+    rows = _pulse_arrivals(record)
+    record.received["count"][rows] = np.arange(1, len(rows) + 1)
+    record.received["count"][rows[-2:]] = record.received["count"][rows[:-3:-1]]
+    _clue(record, "out of order")
+
+
+def _overtake_across_a_flip(record: Record) -> None:
+    """A node has just failed, but the first packet to pass the other was sent after a flip."""
+    _overtake("switch", "pause", -0.5, 5)(record)
+    earlier, later = record.received["serial"][_pulse_arrivals(record)[-2:]]
+    _place(record, "probe.pulse", nodes=_switches(record))
+    record.sent["at"][later:] += 0.2
+    record.received["at"][_pulse_arrivals(record)[-2:]] += 0.2
+    flip = {"what": "detoured", "deployment": "probe.pulse", "at_s": record.sent["at"][earlier] + 0.001}
+    record.notes["event"].append(flip)
+    _clue(record, "across a flip")
+
+
+def _report_a_loss_too_early(record: Record) -> None:
+    """The only report came after the failure had begun, but before the write that was lost."""
+    _repeat_count(1)(record)
+    before = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-2]]]
+    record.notes["fault"][0]["at"] = before - 3
+    report = {"what": "register_writes_lost", "deployment": "probe.pulse", "at_s": before - 2}
+    record.notes["event"] = [report]
+    for reading in record.notes["statuses"]:
+        reading["rows"].get("probe.pulse", {})["register_losses"] = int(reading["ended"] > before - 2)
+
+
+def _count_in_a_failure_as(reason: str) -> Lie:
+    """A switch has just crashed, and the one packet that is lost had a path."""
+
+    def lie(record: Record) -> Record:
+        doctored = _count_as(reason)(record)
+        at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]] - 0.1
+        span = {"at": at, "struck": at, "until": at + 9}
+        record.notes["fault"] = [{"role": "switch", "how": "kill", "names": _switches(record)[:1], **span}]
+        _place(record, "probe.pulse")
+        return doctored
+
+    return lie
+
+
+def _freeze_deliveries(record: Record) -> None:
+    record.notes["fault"] = []
+    _pulse(record)["delivered"] = 0
+    _clue(record, "deliveries")
+
+
+def _delay_behind_a_dead_leader(record: Record) -> None:
+    """Only the leader is dead, for 30 s, and nobody takes its place."""
+    _delay_under_a_leader(record)
+    at = record.notes["fault"][0]["at"]
+    record.received["at"][_pulse_arrivals(record)[-1]] += 10
+    record.notes["fault"].append({"role": "leader", "how": "kill", "names": [], "at": at, "until": at + 30})
+    for kind in ("statuses", "copies"):
+        record.notes[kind] = [note for note in record.notes[kind] if note["ended"] < at]
+    record.notes["statuses"].append({"rows": {}, "asked": at + 32, "ended": at + 32})
+
+
+def _succeed_late(how: str, after_s: float) -> Lie:
+    def lie(record: Record) -> None:
+        at = record.setup["at"]
+        record.notes["fault"] = [{"role": "leader", "how": how, "at": at, "struck": at, "until": at + 10}]
+        record.notes["succession"] = [{"at": at, "refused": at + after_s, "succeeded": at + after_s}]
+
+    return lie
+
+
+def _hold_a_write(record: Record) -> None:
+    write = _first(record, "entry_write", name=WRITTEN)
+    write["ended"] = write["began"] + 6
+    record.notes["write"] = [each for each in record.notes["write"] if "restored" not in each]
+    _clue(record, record.when(write["began"]))
+
+
+def _overload(name: str, **counts: object) -> Lie:
+    truth = {"name": name, "sent": 100, "arrived": 10, "rounds": 10, "drops": {"over_demand": 90}}
+    return lambda r: r.notes["overload"].append(truth | {"at": r.setup["at"]} | counts)
+
+
 LIES: dict[str, Lie] = {
+    "leaders_are_replaced": _succeed_late("kill", 0.4),
+    "excess_goes_first": _overload(MODEST, sent=10, arrived=9, drops={"over_demand": 1}),
     "flows_keep_order": _overtake("control", "stop", -3, -1),
     "woken_nodes_carry": _hold_up_after_a_return,
     "changes_are_audited": lambda r: _first(r, "event", what="acknowledged", deployment=TALLY).update(
@@ -738,18 +871,51 @@ LIES: dict[str, Lie] = {
 }
 # Where a check makes an allowance, more lies try to hide behind it.
 MORE_LIES: dict[str, list[Lie]] = {
-    "flows_keep_order": [_overtake("switch", "pause", -5, -2), _overtake("switch", "kill", -40, 40)],
-    "drops_have_true_reasons": [_count_as("program"), _count_as("too_big")],
-    "old_writes_survive": [_pause_in_place_of_the_crash(_set_a_register_back)],
-    "lost_writes_are_reported": [_report_a_loss_with_no_event],
+    "leaders_are_replaced": [_succeed_late("pause", 3.6)],
+    "excess_goes_first": [
+        _overload(GREEDY, drops={"link_overload": 90}),
+        _overload(GREEDY, drops={"over_demand": 89}),
+        _overload(GREEDY, rounds=11),
+    ],
+    "flows_keep_order": [
+        _overtake("switch", "pause", -5, -2),
+        _overtake("switch", "kill", -40, 40),
+        _overtake("switch", "kill", -3, 40),
+        _beside_a_bystander(_overtake("switch", "kill", -0.5, 5)),
+        _overtake_across_a_flip,
+    ],
+    "drops_have_true_reasons": [
+        _count_as("program"),
+        _count_as("too_big"),
+        *map(_count_in_a_failure_as, ("no_path", "link_overload", "endpoint_overload", "too_late")),
+    ],
+    "old_writes_survive": [
+        _pause_in_place_of_the_crash(_set_a_register_back),
+        _set_back_as_two_bystanders_crash,
+    ],
+    "lost_writes_are_reported": [_report_a_loss_with_no_event, _report_a_loss_too_early],
+    "writes_end": [
+        _amid_a_fault(_hold_a_write, "switch", "kill"),
+        _amid_a_fault(_hold_a_write, "controller", "pause"),
+    ],
+    "errands_lose_nothing": [_amid_a_fault(_lose_an_errand(errands.READ), "switch", "kill")],
     "pipelines_clear_or_keep": [
         _steer("VERIFY_AND_COMMIT", cells=[1, 0, 0], rows=[0, 0, 0], packets=0),
         _steer("VERIFY_AND_COMMIT", cells=[0, 0, 0], rows=[1, 0, 0], packets=0),
         _steer("RECONCILE_AND_COMMIT", cells=[10**6, 0, 0]),
         _steer("RECONCILE_AND_COMMIT", packets=-1),
     ],
-    "primaries_hear_everything": [_lose_the_digests],
-    "meters_keep_their_rates": [_recolour(2, "too few")],
+    "primaries_hear_everything": [
+        _lose_the_digests,
+        _amid_a_fault(_lose_the_digests, "controller", "kill"),
+        _amid_a_fault(_lose_the_digests, "switch", "kill"),
+        _amid_a_fault(_lose_an_errand(errands.PACKET_IN), "switch", "kill"),
+    ],
+    "meters_keep_their_rates": [
+        _recolour(2, "too few"),
+        _amid_a_fault(_recolour(0, "too many"), "switch", "kill"),
+        _amid_a_fault(_recolour(0, "too many"), "switch", "kill", -1),
+    ],
     "dead_ends_are_counted": [_miscount_dead_ends("no_such_port")],
     "several_failures_cost_a_second": [
         _lose_between_readings(60),
@@ -775,7 +941,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     ],
     "writes_are_live": [_show_write(10**9), _miss_a_controllers_write],
     "writes_last": [lambda r: _first(r, "entries", name=CONTROLLED).update(are_the_last_written=False)],
-    "rollouts_end": [_stall_under_a_lasting_fault],
+    "rollouts_end": [_stall_under_a_lasting_fault, _amid_a_fault(_stall_a_rollout, "store", "pause")],
     "overestimates_have_a_cause": [_blame_failures_for_too_much],
     "accounts_balance": [lambda r: _pulse(r).update(delivered=10**9), _count_too_few_entering],
     "registers_read_true": [
@@ -803,7 +969,12 @@ MORE_LIES: dict[str, list[Lie]] = {
         lambda r: _restored(r)["values"][WRITTEN].append(1),
         lambda r: _restored(r).update(arrivals=_restored(r)["arrivals"][1:]),
     ],
-    "registers_keep_count": [_miscount_before_a_deletion, _pause_in_place_of_the_crash(_repeat_count(1))],
+    "registers_keep_count": [
+        _miscount_before_a_deletion,
+        _pause_in_place_of_the_crash(_repeat_count(1)),
+        _slip_beside_a_stateless_host,
+        _swap_counts_in_a_crash,
+    ],
     "one_version_each": [_serve_a_held_version],
     "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],
     "budget_holds": [lambda r: _pulse(r).update(metadata_bytes=999)],
@@ -814,8 +985,10 @@ MORE_LIES: dict[str, list[Lie]] = {
         _count_late(5.5, is_cut_off=False, says_so=False),
         _count_late(9, is_cut_off=True, says_so=False),
         _count_late(9, is_cut_off=False, says_so=True),
+        _count_late(9, is_cut_off=True, says_so=True),
+        _freeze_deliveries,
     ],
-    "buffering_ends": [_delay_under_a_leader],
+    "buffering_ends": [_delay_under_a_leader, _delay_behind_a_dead_leader],
 }
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import random
 import signal
 import threading
@@ -31,11 +32,12 @@ PHASES = {
     "power": ("power",),
     "lasting": ("lasting", "drains"),
     "mass": ("mass",),
+    "overload": ("control",),
     "control-cuts": ("control-cuts", "drains"),
     "cuts": ("cuts",),
 }
 DEFAULT_PHASES = ["control", "switches", "together", "leaderless", "returning", "refits", "operations"]
-DEFAULT_PHASES += ["stops", "power", "lasting"]
+DEFAULT_PHASES += ["stops", "power", "lasting", "overload"]
 MACHINES_PHASES = ["control-cuts", "cuts"]
 LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything waits for a silent node.
 DRAIN_WITHIN_S = 60
@@ -114,7 +116,7 @@ class Saboteur:
             ],
         }
 
-    def _fail(self, role: str, how: str, names: list[str], hold_s: float, **more: bool) -> None:
+    def _fail(self, role: str, how: str, names: list[str], hold_s: float) -> None:
         at = time.time()
         self.processes.signal(names, signal.SIGSTOP if how == "pause" else signal.SIGKILL)
         struck = time.time()
@@ -126,7 +128,7 @@ class Saboteur:
                 self.processes.start(names, wipe=how == "wipe")
         finally:
             self.recorder.note(
-                "fault", role=role, how=how, names=names, at=at, struck=struck, until=time.time(), **more
+                "fault", role=role, how=how, names=names, at=at, struck=struck, until=time.time()
             )
 
     def _one(self, role: str, how: str) -> None:
@@ -139,7 +141,32 @@ class Saboteur:
                 break
             time.sleep(0.1)
         hold_s = 10 if how == "kill" else self.rng.uniform(1, 6)
-        self._fail("leader", how, [self.api.get("/v1/cluster")["leader"]], hold_s)
+        with self._succession() as leader:
+            self._fail("leader", how, [leader], hold_s)
+
+    @contextlib.contextmanager
+    def _succession(self) -> Iterator[str]:
+        """Yields the leader. Notes when another first leads, and when that one last did not."""
+        leader, at, ended = self.api.get("/v1/cluster")["leader"], time.time(), threading.Event()
+
+        def ask(api: Api) -> tuple[float, float]:
+            refused = at
+            while not ended.wait(0.02):
+                asked = time.time()
+                if api.leads_as() not in (None, leader):
+                    ended.set()
+                    return time.time(), refused
+                refused = asked
+            return math.inf, refused
+
+        with ThreadPoolExecutor() as pool:
+            asking = pool.map(ask, self.api.pinned())
+            try:
+                yield leader
+            finally:
+                ended.set()
+            succeeded, refused = min(asking)
+        self.recorder.note("succession", at=at, refused=refused, succeeded=succeeded)
 
     def _wipe_store(self) -> None:
         """Always the same member, since only one bad disk at a time is promised to be harmless."""
@@ -218,11 +245,12 @@ class Saboteur:
         ):
             rack = [QUIET_RACK, *leaves[:1]] if how == "kill" else [QUIET_RACK]
             faults = [("endpoint", how, rack), ("switch", self.rng.choice(["kill", "pause"]), hosts)]
-            list(pool.map(lambda fault: self._fail(*fault, LASTING_S, is_lasting=True), faults))
+            list(pool.map(lambda fault: self._fail(*fault, LASTING_S), faults))
 
     def _cut_leader(self, others: tuple[str, ...], *, resets: bool) -> None:
-        machine = self.processes.machine_of(self.api.get("/v1/cluster")["leader"])
-        self._cut(machine, others, resets, role="control", how="cut", names=[machine])
+        with self._succession() as leader:
+            machine = self.processes.machine_of(leader)
+            self._cut(machine, others, resets, role="control", how="cut", names=[machine])
 
     def _cut_control_from_nodes(self, *, resets: bool) -> None:
         """A machine's nodes keep their links, so this excuses no loss."""
@@ -243,7 +271,12 @@ class Saboteur:
         struck = time.time()
         time.sleep(self.rng.uniform(3, 20))
         self.processes.heal()
-        cut = {"machine": machine, "from": others, "resets": resets}
+        cut = {
+            "machine": machine,
+            "from": others,
+            "resets": resets,
+            "nodes": self.processes.nodes_on(machine),
+        }
         self.recorder.note("fault", cut=cut, at=at, struck=struck, until=time.time(), **fault)
 
     def _uplinks(self, endpoint: str) -> list[str]:

@@ -27,6 +27,11 @@ def refit(api: Api, recorder: Recorder, retired: list[str], remodelled: list[str
     )
 
 
+def change_links(api: Api, recorder: Recorder, fabric: Note) -> None:
+    at, flaws = time.time(), list(filter(None, [_apply(api, fabric, strands=False)]))
+    recorder.note("operation", what="links", names=[], flaws=flaws, at=at, until=time.time())
+
+
 def _changed(fabric: Note, retired: list[str], remodelled: list[str]) -> Note:
     fabric = copy.deepcopy(fabric)
     fabric["switches"] = [switch for switch in fabric["switches"] if switch["name"] not in retired]

@@ -29,6 +29,7 @@ class Poller:
         self._in_turn = itertools.cycle(names)
         self._hosts: dict[str, list[str]] = {}
         self._moved: list[str] = []
+        self._stateful: dict[tuple[str, int], list[int]] = {}  # By version, the segments with registers.
 
     def statuses(self) -> Note:
         answer = self._api.call("GET", "/v1/deployments")
@@ -46,20 +47,28 @@ class Poller:
         for name in [next(self._in_turn), *([self._moved.pop(0)] if self._moved else [])]:
             answer = self._api.call("GET", f"/v1/deployments/{name}/explanation")
             if answer.status == 200:
-                hosts = [segment["hosts"] for segment in answer.document["segments"]]
-                loaded = [[host["switch"] for host in some if host["loaded"]] for some in hosts]
-                self._recorder.note("copies", name=name, loaded=loaded, **answer.times)
+                segments, version = answer.document["segments"], answer.document["version"]
+                loaded = [[host["switch"] for host in each["hosts"] if host["loaded"]] for each in segments]
+                stateful = [index for index, segment in enumerate(segments) if segment["registers"]]
+                self._stateful[name, version] = stateful
+                self._recorder.note("copies", name=name, loaded=loaded, stateful=stateful, **answer.times)
             self._routed_hosts(name)
 
     def _routed_hosts(self, name: str) -> None:
-        """Notes where the serving routes, backups included, run each segment."""
+        """Notes what the serving routes cross, backups included, and where they run each segment.
+
+        If their version's cut was never seen, any segment may have registers.
+        """
         answer = self._api.call("GET", f"/v1/deployments/{name}/routes")
-        hosts = defaultdict(set)
+        hosts, nodes = defaultdict(set), {port["endpoint"] for port in answer.document.get("ports", ())}
         for route in answer.document.get("routes", ()):
+            nodes.update(route["path"])
             for segment, position in enumerate(route["runs"]):
                 hosts[segment].add(route["path"][position])
         if hosts:
-            self._recorder.note("routed", name=name, hosts=list(map(sorted, hosts.values())), **answer.times)
+            stateful = self._stateful.get((name, answer.document["version"]), list(hosts))
+            seen = {"hosts": list(map(sorted, hosts.values())), "stateful": stateful, "nodes": sorted(nodes)}
+            self._recorder.note("routed", name=name, **seen | answer.times)
 
 
 def polling(api: Api, recorder: Recorder, names: list[str]) -> contextlib.AbstractContextManager[None]:

@@ -13,11 +13,11 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
 
-from . import backups, traffic
+from . import backups, overload, traffic
 from .clients import Writer, admit_tenant, trespass, write_entries
 from .cluster import PATIENCE_S, Api, Processes
 from .controller import Controllers
-from .errands import Errands
+from .errands import METERED, STEERED, Errands
 from .faults import PHASES, Saboteur
 from .ledger import Ledger, race_deletions
 from .observer import Observer
@@ -75,7 +75,7 @@ class Run:
         flows = traffic.flows_of(streams, vxlan)
         with (
             traffic.receiving(receiver, streams, folder),
-            polling(self.api, self.recorder, names),
+            polling(self.api, self.recorder, [*names, METERED, STEERED]),
             self._jobs(self._watches(observer)),
         ):
             with traffic.sending(streams, flows, self.settings.pps, self.settings.seed, folder):
@@ -156,10 +156,16 @@ class Run:
                 rng = self._rng(f"{turn} {lane}")
                 saboteur = Saboteur(self.api, self.processes, self.recorder, rng, claimed, claiming)
                 lanes.append(partial(saboteur.run, lane))
-            with self._jobs(lanes):
+            with self._stage(phase) as more, self._jobs(lanes + more):
                 deadline = time.time() + total_s / len(phases) / rounds
                 while time.time() < deadline and not (self.recorder.folder / "stop").exists():
                     time.sleep(0.2)
+
+    def _stage(self, phase: str) -> contextlib.AbstractContextManager[list[Job]]:
+        """What a phase needs beside its faults."""
+        if phase == "overload":
+            return overload.staged(self.api, self.recorder, self.settings.listen)
+        return contextlib.nullcontext([])
 
     def _settle(self, poller: Poller) -> bool:
         deadline = time.time() + PATIENCE_S

@@ -8,35 +8,40 @@ import numpy as np
 import pytest
 
 from benchmarks.promises import doctor, errands
-from benchmarks.promises.probes import TALLY
+from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
 from benchmarks.promises.verdicts import PROMISES
 from benchmarks.promises.verdicts.evidence import Evidence
 
-NAMES = (TALLY, "probe.pulse", "probe.scratch")
+NAMES = (TALLY, WRITTEN, "probe.pulse", "probe.scratch")
+SWITCHES = ("s0", "s1", "s2", "s3")
 TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, END_S, FLIGHT_S = 10, 70, 80, 0.01
 # Each check, and how many of its lies need no fault and no deletion in the record.
 LIES_TOLD = {
-    "flows_keep_order": 3,
+    "leaders_are_replaced": 2,
+    "excess_goes_first": 4,
+    "rollouts_end": 3,
+    "writes_end": 3,
+    "flows_keep_order": 6,
     "woken_nodes_carry": 1,
-    "buffering_ends": 2,
+    "buffering_ends": 3,
     "pauses_hold": 1,
     "changes_are_audited": 1,
     "accounts_balance": 3,
     "errors_are_problems": 1,
     "unknown_keys_are_errors": 1,
-    "drops_have_true_reasons": 3,
-    "counts_keep_up": 5,
-    "registers_keep_count": 2,
-    "lost_writes_are_reported": 2,
-    "old_writes_survive": 2,
+    "drops_have_true_reasons": 7,
+    "counts_keep_up": 7,
+    "registers_keep_count": 4,
+    "lost_writes_are_reported": 3,
+    "old_writes_survive": 3,
     "registers_read_true": 4,
     "written_cells_last": 1,
     "pipelines_clear_or_keep": 5,
-    "primaries_hear_everything": 2,
-    "meters_keep_their_rates": 2,
+    "primaries_hear_everything": 5,
+    "meters_keep_their_rates": 4,
     "dead_ends_are_counted": 2,
-    "errands_lose_nothing": 1,
+    "errands_lose_nothing": 2,
 }
 
 
@@ -47,12 +52,13 @@ def instant(at):
 def describe(name):
     """Its first flow is counted and delivered, and its program drops the second."""
     flows = [{"outcome": 1, "ends": ["rack0", "rack1"]}, {"outcome": 0, "ends": ["rack0", None]}]
-    return {"name": name, "fan_out": 1, "counted": True, "copies": 2, "versions": {"v": flows}}
+    kind = {"counted": name != WRITTEN, "is_written": name == WRITTEN}
+    return {"name": name, "fan_out": 1, "copies": 2, "versions": {"v": flows}, **kind}
 
 
 def packets():
     ticks = np.arange(TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, 0.1)
-    sent = np.array([(at, *flow) for at in ticks for flow in ((0, 0), (0, 1), (1, 0))], SENT)
+    sent = np.array([(at, *flow) for at in ticks for flow in ((0, 0), (0, 1), (2, 0))], SENT)
     delivered = np.flatnonzero(sent["flow"] == 0)
     return sent, np.array([(sent["at"][n] + FLIGHT_S, n, 1, n // 3 + 1) for n in delivered], RECEIVED)
 
@@ -63,6 +69,7 @@ def add_errands(notes):
 
     def send(at, errand, key=0, *, arrives=True, **shown):
         packet = {"serial": next(serials), "errand": errand, "key": key}
+        packet["name"] = errands.STEERED if errand == errands.READ else errands.METERED
         notes["errand"].append(packet | {"at": at})
         notes["errand_arrival"] += [packet | shown | {"at": at + FLIGHT_S}] * arrives
         return packet["serial"]
@@ -84,8 +91,8 @@ def add_errands(notes):
 
 def faultless_record():
     notes, (sent, received) = defaultdict(list), packets()
-    racks = [{"name": f"rack{n}", "switches": ["s0", "s1"]} for n in (0, 1)]
-    fabric = {"switches": [{"name": "s0"}, {"name": "s1"}], "links": [], "endpoints": racks}
+    racks = [{"name": f"rack{n}", "switches": SWITCHES} for n in (0, 1)]
+    fabric = {"switches": [{"name": name} for name in SWITCHES], "links": [], "endpoints": racks}
     notes["setup"].append({"at": 0, "fabric": fabric, "streams": list(map(describe, NAMES))})
     for name, version in itertools.product(NAMES, (1, 2)):
         edit = {"name": name, "action": "edit", "file": "v", "status": 200, "answer": {"version": version}}
@@ -106,6 +113,7 @@ def faultless_record():
     problem = {"status": 404, "type": "application/problem+json", "is_problem": True}
     notes["error"].append({"path": "/", "at": 5, **problem})
     notes["unknown_key"].append({"level": "top", "status": 422, **instant(5)})
+    notes["entry_write"].append({"name": WRITTEN, **instant(30)})
     return Record(notes, sent, received)
 
 

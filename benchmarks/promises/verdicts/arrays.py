@@ -101,7 +101,7 @@ def registers_read_true(seen: Evidence) -> Finding:
             if len(arrived) and cell < seen.fates.count[arrived[-1]]:
                 since = seen.record.sent["at"][arrived[-1]] - excuses.CRASH_S
                 is_reported = register_losses(life, read["ended"] + REBUILT_S) > register_losses(life, since)
-                if not (is_reported and seen.excuses.crashes_around(since, read["ended"])):
+                if not (is_reported and seen.excuses.crashed_holders(life.name, since, read["ended"])):
                     shown = f"a packet had shown {seen.fates.count[arrived[-1]]}"
                     breaches.append(
                         f"{life.name}: cell {flow} was {cell} on {read['owner']} at {when}, and {shown}"
@@ -124,7 +124,7 @@ def presets_hold(seen: Evidence) -> Finding:
 def old_writes_survive(seen: Evidence) -> Finding:
     """One failure costs a register its latest writes at most. To report a greater loss does not excuse it.
 
-    Several may cost it all: two nodes that crash together, or two hosts within the time to rebuild a copy.
+    Several may cost it all: two holders that crash within the time to rebuild a copy.
     A node that is paused or cut off keeps its cells, and so is never one of the two.
     """
     setbacks, cases = [], 0
@@ -141,14 +141,7 @@ def old_writes_survive(seen: Evidence) -> Finding:
 
 
 def _are_several(seen: Evidence, life: Life, since: float, failures: list[Note]) -> bool:
-    crashes = seen.excuses.crashes_around(-np.inf, np.inf)
-    for failure in failures:
-        together = (f for f in crashes if f["at"] < failure["until"] and failure["at"] < f["until"])
-        if len({name for other in together for name in other["names"]}) > 1:
-            return True
-    end = max(failure["until"] for failure in failures)
-    failed = {name for failure in seen.excuses.crashes_around(since, end) for name in failure["names"]}
-    return len(failed & _hosts(seen, life.name, since, end)) > 1
+    return len(seen.excuses.crashed_holders(life.name, since, max(f["until"] for f in failures))) > 1
 
 
 def _is_set_back(seen: Evidence, life: Life, serial: int, old_at: float) -> bool:

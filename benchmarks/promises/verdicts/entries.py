@@ -4,7 +4,8 @@ import numpy as np
 
 from .evidence import Evidence, Finding, spread
 
-ANSWERED_WITHIN_S = 30  # 10 s for a leader to be back, and 20 s for it to lay routes.
+ANSWERED_WITHIN_S = 5  # Beyond this a write has waited, even on a busy machine.
+ROUTED_WITHIN_S = 10  # From a host's failure, or from when there is a leader again.
 
 
 def _arrivals(seen: Evidence) -> dict[str, np.ndarray]:
@@ -57,12 +58,32 @@ def writes_last(seen: Evidence) -> Finding:
     return Finding(len(took_s), breaches, spread(took_s))
 
 
+def _hindrances(seen: Evidence, name: str) -> list[tuple[float, float]]:
+    """Its writes may wait for a leader, for routes round a host or a rack of its own, or for an undo."""
+    spans, allowed = list(seen.excuses.outages), seen.excuses
+    racks = {
+        end for s in seen.streams if s["name"] == name for v in s["versions"].values() for end in v[0]["ends"]
+    }
+    for failure in allowed.failures:
+        if (racks | allowed.hosts(name, failure)).intersection(failure["names"]):
+            led = max(
+                [
+                    failure["at"],
+                    *(until for since, until in allowed.silences if since < failure["at"] + ROUTED_WITHIN_S),
+                ]
+            )
+            spans.append((failure["at"], led + ROUTED_WITHIN_S))
+    undos = (write for write in seen.record.notes["write"] if write["name"] == name and "restored" in write)
+    return spans + [(undo["began"], undo["ended"]) for undo in undos]
+
+
 def writes_end(seen: Evidence) -> Finding:
-    """A write waits only for a leader, and for routes round a host. A fault that lasts does not hold it."""
+    """A write waits only for a leader, and for routes round its own dead host. Nobody else's holds it."""
     breaches, waits_s = [], []
     for name in _arrivals(seen):
+        hindrances = _hindrances(seen, name)
         for write in seen.entry_writes(name):
-            waits_s.append(seen.unhindered_s(write["began"], write["ended"], []))
+            waits_s.append(seen.unhindered_s(write["began"], write["ended"], hindrances))
             if waits_s[-1] > ANSWERED_WITHIN_S:
                 breaches.append(
                     f"{name}: the write of {seen.record.when(write['began'])} waited {waits_s[-1]:.0f} s"

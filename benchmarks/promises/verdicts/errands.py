@@ -17,7 +17,6 @@ GREEN = 0
 METER_WINDOW_S = 10  # Shorter than a bucket takes to fill, and long enough to show a rate that is wrong.
 METER_SLACK = 2  # A part of a token, and what a standby may lack.
 KEPT_FOR_A_LEADER_S = 3  # So long a digest waits to be fetched, and a packet-in less.
-NEW_LEADER_S = 15
 _REFUSALS = ("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT", "FAILED_PRECONDITION", "PERMISSION_DENIED")
 _CLEARING, _KEEPING = "VERIFY_AND_COMMIT", "RECONCILE_AND_COMMIT"
 
@@ -32,7 +31,7 @@ def _sent(seen: Evidence, errand: int | None = None) -> list[Note]:
 
 
 def _may_be_lost(seen: Evidence, packet: Note) -> bool:
-    return seen.excuses.may_lose_between(packet["at"], packet["at"] + FLIGHT_S)
+    return seen.excuses.may_lose_of(packet["name"], packet["at"], packet["at"] + FLIGHT_S)
 
 
 def _tell(seen: Evidence, packets: list[Note], what: str) -> list[str]:
@@ -55,7 +54,9 @@ def errands_lose_nothing(seen: Evidence) -> Finding:
     due = (p for p in packets if p["errand"] != errands.PACKET_IN and not _must_be_dropped(p))
     lost = [packet for packet in due if not packet["arrivals"] and not _may_be_lost(seen, packet)]
     doubled = [packet for packet in packets if len(packet["arrivals"]) > 1]
-    breaches = _tell(seen, lost, "were lost with no node failed") + _tell(seen, doubled, "arrived twice")
+    breaches = _tell(seen, lost, "were lost with none of their nodes failed") + _tell(
+        seen, doubled, "arrived twice"
+    )
     return Finding(len(packets), breaches)
 
 
@@ -76,7 +77,7 @@ def dead_ends_are_counted(seen: Evidence) -> Finding:
 def meters_keep_their_rates(seen: Evidence) -> Finding:
     """A red packet shows an empty bucket. From there, no more are green than the rate allows, and no fewer.
 
-    Only a crash excuses either. A packet was metered between its sending and its arrival.
+    Only the crash of both holders excuses either. A packet was metered between its sending and its arrival.
     """
     packets = _sent(seen, errands.METER)
     sent = np.array([packet["at"] for packet in packets])
@@ -85,7 +86,8 @@ def meters_keep_their_rates(seen: Evidence) -> Finding:
     too_many, too_few, cases = [], [], 0
     for red in np.flatnonzero(is_red):
         end = arrived[red] + METER_WINDOW_S
-        if seen.excuses.crashes_around(sent[red], end):
+        crashed = seen.excuses.crashed_holders(METERED, sent[red] - REBUILT_S, end)
+        if len(crashed) > 1 and seen.excuses.crashed_holders(METERED, sent[red], end):
             continue
         cases += 1
         greens = (~is_red & (arrived[red] < sent) & (arrived < end)).sum()
@@ -104,26 +106,38 @@ def meters_keep_their_rates(seen: Evidence) -> Finding:
 
 
 def primaries_hear_everything(seen: Evidence) -> Finding:
-    """With its stream open and no node failed, it gets each packet-in and digest.
+    """With its stream open, it gets each packet-in, and the digest of each packet that arrives.
 
-    A fault of the control plane may outlast what is kept for it. The packet-ins must then be counted.
+    A packet-in may be lost with its deployment's nodes. It may also outwait a fault of the control plane, and
+    must then be counted. A digest may be lost with a host, or if no leader comes while it is kept.
     """
     notes, packet_ins = seen.record.notes, _sent(seen, errands.PACKET_IN)
     sessions = [session for session in notes["errand_session"] if session["name"] == METERED]
-    faults = [f for f in notes["fault"] if f["role"] in (*excuses.LEADERLESS_ROLES, "controller")]
+    outages = [(f["at"], f["at"] + excuses.FAIL_OVER_S) for f in notes["fault"] if f["role"] == "controller"]
+    outages += [(f["at"], f["back"]) for f in seen.excuses.cuts] + seen.excuses.outages
+
+    def is_open(start: float, end: float) -> bool:
+        return any(session["at"] < start and end < session["until"] for session in sessions)
 
     def is_owed(packet: Note) -> bool:
         start, end = packet["at"], packet["at"] + KEPT_FOR_A_LEADER_S
-        is_open = any(session["at"] < start and end < session["until"] for session in sessions)
-        return is_open and not seen.excuses.may_lose_between(start, end)
+        return is_open(start, end) and not seen.excuses.may_lose_of(METERED, start, end)
 
     def is_calm(packet: Note) -> bool:
-        return not any(
-            f["at"] - KEPT_FOR_A_LEADER_S < packet["at"] < f["until"] + NEW_LEADER_S for f in faults
-        )
+        return not any(since - KEPT_FOR_A_LEADER_S < packet["at"] < until for since, until in outages)
+
+    def can_be_fetched(packet: Note) -> bool:
+        start, end = packet["at"], packet["arrivals"][0]["at"] + KEPT_FOR_A_LEADER_S
+        unheard = [*seen.excuses.failures_around(start, end), *seen.excuses.out_of_reach(start, end)]
+        for fault in unheard:
+            names = fault["cut"].get("nodes") if "cut" in fault else fault["names"]
+            if start < fault["until"] and (not names or seen.excuses.hosts(METERED, fault) & set(names)):
+                return False
+        is_led = seen.excuses.leaderless_s(start, end) < KEPT_FOR_A_LEADER_S - excuses.CRASH_S
+        return is_led and is_open(start, end) and not seen.excuses.is_stopped(start, end)
 
     digested = {digest["serial"] for digest in notes["errand_digest"]}
-    digests = [packet for packet in _sent(seen, errands.DIGEST) if is_owed(packet) and is_calm(packet)]
+    digests = [p for p in _sent(seen, errands.DIGEST) if p["arrivals"] and can_be_fetched(p)]
     unheard = [packet for packet in packet_ins if not packet["arrivals"] and is_owed(packet)]
     breaches = _tell(seen, [p for p in digests if p["serial"] not in digested], "made no digest")
     breaches += _tell(seen, list(filter(is_calm, unheard)), "made no packet-in")
@@ -156,15 +170,16 @@ class Slot:
 
 def _lost_since(seen: Evidence, start: float, end: float) -> float:
     """From when crashes in this span may have lost writes. They must have been reported."""
-    if not (crashes := seen.excuses.crashes_around(start, end)):
+    crashes = seen.excuses.crashes_around(start, end)
+    if not (
+        crashes := [f for f in crashes if seen.excuses.hosts(STEERED, f, stateful=True) & set(f["names"])]
+    ):
         return math.inf
     first = min(crash["at"] for crash in crashes)
     reports = (event for event in seen.record.notes["event"] if event["what"] == "register_writes_lost")
     if not any(e["deployment"] == STEERED and first < e["at_s"] < end + REBUILT_S for e in reports):
         return math.inf
-    crashed = {
-        name for crash in seen.excuses.crashes_around(first - REBUILT_S, end) for name in crash["names"]
-    }
+    crashed = seen.excuses.crashed_holders(STEERED, first - REBUILT_S, end)
     return first - LATEST_S if len(crashed) == 1 else -math.inf
 
 

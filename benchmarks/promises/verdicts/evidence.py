@@ -9,7 +9,7 @@ import numpy as np
 
 from ..record import Note, Record
 from ..workload import DROPPED
-from .excuses import LAST_PACKETS_S, Excuses
+from .excuses import LAST_PACKETS_S, LEADERLESS_ROLES, Excuses, led_again_by
 
 FLIGHT_S = 2  # A packet that never arrived may have met a version submitted this long after it was sent.
 
@@ -121,11 +121,9 @@ class Evidence:
         )
 
     def unhindered_s(self, start: float, end: float, holds: list[tuple[float, float]]) -> float:
-        """The length of a span, less the holds and the faults that pass."""
-        passing = (
-            f for f in self.record.notes["fault"] if f["role"] != "drained" and not f.get("is_lasting")
-        )
-        faults = [(fault["at"], fault["until"]) for fault in passing]
+        """The length of a span, less the holds and the time for which a fault may leave no leader."""
+        control = (fault for fault in self.record.notes["fault"] if fault["role"] in LEADERLESS_ROLES)
+        faults = [(fault["at"], min(fault["until"], led_again_by(fault))) for fault in control]
         wait_s, free_from = 0.0, start
         for hindered_from, hindered_until in sorted([*faults, *holds, (end, end)]):
             wait_s += max(0, min(hindered_from, end) - free_from)

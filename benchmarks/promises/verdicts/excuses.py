@@ -37,16 +37,23 @@ AFTER_ONE = "over 1 s after one failure, with a path left"
 AFTER_SEVERAL = "over 1 s after several failures, with a path left"
 
 
-def _forced_silences(record: Record) -> list[tuple[float, float]]:
+def led_again_by(fault: Note) -> float:
+    """When a leader must be back. A fault that leaves a majority does not have to end first."""
+    if "cut" in fault and fault["cut"]["machine"] in NODE_MACHINES:
+        return fault["at"]
+    leaves_a_majority = fault["role"] in ("leader", "store") or "cut" in fault
+    return (fault["at"] if leaves_a_majority else fault["until"]) + FAIL_OVER_S
+
+
+def _forced_silences(record: Record, outages: list[tuple[float, float]]) -> list[tuple[float, float]]:
     """When an injected fault left no leader. A cluster that loses its leader unprovoked has no excuse."""
     # A leader that still holds its counts back already answers about copies.
     answers = sorted(reading["ended"] for reading in record.notes["statuses"] + record.notes["copies"])
-    faults = [fault for fault in record.notes["fault"] if fault["role"] in LEADERLESS_ROLES]
     silences = []
     for start, end in pairwise(answers):
-        causes = [fault["until"] for fault in faults if fault["at"] < end and start < fault["until"]]
+        causes = [until for since, until in outages if since < end and start < until]
         if causes and end - start > SILENCE_S:
-            silences.append((start, min(end, max(causes) + FAIL_OVER_S)))
+            silences.append((start, min(end, max(causes))))
     return silences
 
 
@@ -67,12 +74,21 @@ def _with_its_return(fault: Note, silences: list[tuple[float, float]]) -> Note:
     return fault | {"out_until": back, "back": back}
 
 
+def _readings_at(notes: list[Note], failure: Note) -> list[Note]:
+    """Those that may have been true as a failure began: of the seconds before it, and one on either side."""
+    times = [note["ended"] for note in notes]
+    first, last = bisect_left(times, failure["at"] - ROUTES_LAPSE_S), bisect_left(times, failure["at"])
+    return notes[max(0, first - 1) : last + 1]
+
+
 class Excuses:
     def __init__(self, record: Record) -> None:
         self._record, fabric = record, record.setup["fabric"]
-        self._silences = _forced_silences(record)
+        spans = ((f["at"], led_again_by(f)) for f in record.notes["fault"] if f["role"] in LEADERLESS_ROLES)
+        self.outages = [(since, until) for since, until in spans if since < until]
+        self.silences = _forced_silences(record, self.outages)
         self.failures = [
-            _with_its_return(fault, self._silences)
+            _with_its_return(fault, self.silences)
             for fault in record.notes["fault"]
             if fault["role"] in ("switch", "endpoint", "machine")
         ]
@@ -80,7 +96,7 @@ class Excuses:
             note | {"back": note["until"] + RETURN_S} for note in record.notes["rack_restart"]
         ]
         self.stops = [
-            (fault["at"] - LAST_PACKETS_S, _due_back(fault["until"], self._silences))
+            (fault["at"] - LAST_PACKETS_S, _due_back(fault["until"], self.silences))
             for fault in record.notes["fault"]
             if fault["how"] == "stop"
         ]
@@ -112,16 +128,45 @@ class Excuses:
         """The failures that took a node's memory. A pause or a cut takes none."""
         return [failure for failure in self.failures_around(start, end) if failure["how"] != "pause"]
 
+    def hosts(self, name: str, failure: Note, *, stateful: bool = False) -> set[str]:
+        """The switches that may have run a deployment, or its registers and meters, as a failure came."""
+        found = set()
+        for notes, key in ((self.copies[name], "loaded"), (self._routed[name], "hosts")):
+            for note in _readings_at(notes, failure):
+                indices = note.get("stateful") if stateful else None
+                found.update(*(h for i, h in enumerate(note[key]) if indices is None or i in indices))
+        return found
+
+    def hits(self, name: str, failure: Note) -> bool:
+        """Whether it took a host of a deployment, one of its racks, or a switch on its routes."""
+        readings = _readings_at(self._routed[name], failure)
+        if not readings or any("nodes" not in note for note in readings):
+            return True
+        nodes = self.hosts(name, failure).union(*(note["nodes"] for note in readings))
+        return not nodes.isdisjoint(failure["names"])
+
+    def crashed_holders(self, name: str, start: float, end: float) -> set[str]:
+        """The holders of a deployment's registers or meters that lost their memory in this span."""
+        crashes = self.crashes_around(start, end)
+        return {s for f in crashes for s in self.hosts(name, f, stateful=True).intersection(f["names"])}
+
+    def may_lose_of(self, name: str, start: float, end: float) -> bool:
+        """Whether a failure in this span hit the deployment, or all nodes were stopped."""
+        return any(self.hits(name, f) for f in self.failures_around(start, end)) or self.is_stopped(
+            start, end
+        )
+
     def is_stopped(self, start: float, end: float) -> bool:
         """Whether this span meets a planned stop, or the time that the start after it may take."""
         return any(since < end and start < until for since, until in self.stops)
 
-    def out_of_reach(self) -> list[Note]:
-        """The cuts in which no controller could hear some nodes that ran on."""
+    def out_of_reach(self, start: float, end: float) -> list[Note]:
+        """The cuts in this span in which no controller could hear some nodes that ran on."""
         return [
             fault
             for fault in self.cuts
-            if fault["cut"]["machine"] in NODE_MACHINES and set(CONTROL_MACHINES) <= set(fault["cut"]["from"])
+            if fault["at"] < end and start < fault["until"] and fault["cut"]["machine"] in NODE_MACHINES
+            if set(CONTROL_MACHINES) <= set(fault["cut"]["from"])
         ]
 
     def may_lose_between(self, start: float, end: float) -> bool:
@@ -130,7 +175,7 @@ class Excuses:
 
     def leaderless_s(self, start: float, end: float) -> float:
         """For how long in this span an injected fault left no leader."""
-        return sum(max(0, min(end, until) - max(start, since)) for since, until in self._silences)
+        return sum(max(0, min(end, until) - max(start, since)) for since, until in self.silences)
 
     def has_no_uplink(self, endpoint: str, at: float) -> bool:
         """Whether all its switches had failed, and might not be in the routes again yet."""
@@ -159,6 +204,13 @@ class Excuses:
         if any(at < failure["at"] + CRASH_S for failure in failures):
             return AT_CRASH
         return AFTER_ONE if len({name for f in failures for name in f["names"]}) == 1 else AFTER_SEVERAL
+
+    def lacks_a_path(self, at: float, stream: int, flow: int, files: list[str]) -> bool:
+        """Whether a packet had none when it was sent, or lost its last while it was in flight."""
+        times = [at, *(f["at"] + 0.01 for f in self.failures if at <= f["at"] < at + CRASH_S)]
+        return any(
+            self.circumstance(t, stream, flow, files) in (NO_PATH, NO_ENTRANCE, STOPPED) for t in times
+        )
 
     def _failed(self, start: float, end: float) -> set[str]:
         """The nodes that give no path at some time in this span."""

@@ -1,6 +1,7 @@
 """Promises about packets."""
 
-from collections import Counter
+from bisect import bisect_left
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 import numpy as np
@@ -12,10 +13,11 @@ from .evidence import FLIGHT_S, Evidence, Finding, Life
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
 BUFFERING_S = 21  # The documents say "about 20 s".
+TOO_LATE_S = 30
 COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their generation has closed.
 HELD_UP_S = 2  # No packet waits longer for the order of its flow.
 _PROGRAMS_REASONS = ("program", "no_such_port", "too_many_passes")
-_NEVER_TRUE = ("too_big", "malformed", "cpu_over_rate", "cpu_unread")  # Of the packets that streams send.
+_BY_FAILURES = ("no_path", "endpoint_overload", "clone_lost", "too_late")
 _OTHER_TOTALS = ("entered", "replicated", "delivered", "register_losses")
 
 
@@ -185,14 +187,6 @@ def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
     return np.sort(times + np.where(times > sent_at[serials], excuses.CRASH_S, flights))
 
 
-def _is_behind_by(seen: Evidence, row: Note, dropped_at: float) -> float:
-    """For a reading that lacks a drop. If it says that it is stale, a cut's drops are timed from its end."""
-    for cut in seen.excuses.out_of_reach() if row.get("stale_counts_s") else ():
-        if cut["at"] - excuses.CRASH_S < dropped_at < cut["until"]:
-            dropped_at = cut["until"]
-    return row["asked"] - dropped_at
-
-
 def _left_its_rack(seen: Evidence, index: int, serial: int) -> float:
     """A second before the first arrival of those sent there next, if the rack had been cut off."""
     at, _, flow = seen.record.sent[serial].tolist()
@@ -226,8 +220,7 @@ def drops_are_counted(seen: Evidence) -> Finding:
         least = len(due)
         if life.was_deleted:
             missing = missing[seen.record.sent["at"][missing] < last["ended"]]
-            lags_s = (_is_behind_by(seen, last, at) for at in _set_out(seen, life.stream, due))
-            least = sum(lag_s > COUNTS_LAG_S for lag_s in lags_s)
+            least = (_set_out(seen, life.stream, due) < last["asked"] - COUNTS_LAG_S).sum()
         by_program = drops["program"] + drops["no_such_port"]
         if drops.total() < least or drops.total() - drops["switch_failure"] > len(missing):
             counted = f"{drops.total()} counted by {seen.record.when(last['ended'])}: {dict(drops)}"
@@ -238,35 +231,51 @@ def drops_are_counted(seen: Evidence) -> Finding:
     return Finding(cases, breaches, f"counted {dict(totals)}")
 
 
+def _possible_reasons(seen: Evidence, life: Life, serial: int) -> list[str]:
+    """Those of `_BY_FAILURES` that can be true of a missing packet."""
+    (at, index, flow), allowed = seen.record.sent[serial].tolist(), seen.excuses
+    if not seen.served[serial]:
+        return ["no_path"]
+    if not allowed.may_lose_between(at, at + FLIGHT_S):
+        return []
+    failures, stream = allowed.failures_around(at, at + FLIGHT_S), seen.streams[index]
+    is_possible = {
+        "no_path": allowed.lacks_a_path(at, index, flow, seen.files_met(life.name, at)),
+        "endpoint_overload": any(allowed.entrance(index, flow) in f["names"] for f in failures)
+        or allowed.is_stopped(at, at),
+        "clone_lost": stream["fan_out"] > 1 and bool(allowed.crashes_around(at, at + FLIGHT_S)),
+        "too_late": stream.get("is_written") and any(f["back"] > at + TOO_LATE_S for f in failures),
+    }
+    return [reason for reason in _BY_FAILURES if is_possible[reason]]
+
+
 def drops_have_true_reasons(seen: Evidence) -> Finding:
     """At each reading, no reason has more than the missing packets of which it can be true.
 
-    All but the program's own need a failure or a stop. With neither, what it drops is put down to it.
+    The streams overload nothing. With no failure or stop, what a program drops is put down to it.
     """
     breaches, cases, sent_at = [], 0, seen.record.sent["at"]
     for life in (life for life in seen.lives if life.readings):
-        missing = _may_be_counted(seen, life)
-        is_troubled = np.array(
-            [seen.excuses.may_lose_between(at, at + FLIGHT_S) for at in sent_at[missing]], bool
-        )
-        is_troubled |= ~seen.served[missing]
-        troubled_at, droppable_at = (
-            sent_at[missing[is_troubled]],
-            sent_at[missing[seen.fates.droppable[missing]]],
-        )
+        missing, possible_at = _may_be_counted(seen, life), defaultdict(list)
+        for serial in missing:
+            for reason in _possible_reasons(seen, life, serial):
+                possible_at[reason].append(sent_at[serial])
+        droppable = missing[seen.fates.droppable[missing]]
+        possible_at["program"] = sent_at[droppable]
         for row in life.readings:
             drops = Counter(row["drops"])
-            by_program = sum(drops[reason] for reason in _PROGRAMS_REASONS)
-            by_trouble = drops.total() - by_program - drops["switch_failure"]
-            most = [np.searchsorted(times, row["ended"]) for times in (droppable_at, troubled_at)]
-            if by_program > most[0] or by_trouble > most[1] or any(drops[reason] for reason in _NEVER_TRUE):
-                could = f"its program could drop {most[0]}, and failures {most[1]}"
-                breaches.append(f"{life.name}: {dict(drops)} at {seen.record.when(row['ended'])}; {could}")
+            drops["program"] = sum(drops.pop(reason, 0) for reason in _PROGRAMS_REASONS)
+            del drops["switch_failure"]
+            most = {reason: bisect_left(possible_at[reason], row["ended"]) for reason in drops}
+            if untrue := {reason: count for reason, count in most.items() if drops[reason] > count}:
+                when = seen.record.when(row["ended"])
+                breaches.append(f"{life.name}: {row['drops']} at {when}, where at most {untrue} can be true")
                 break
         else:
-            least = (seen.fates.droppable[missing] & ~is_troubled).sum()
-            if not life.was_deleted and life.since == -np.inf and by_program < least:
-                breaches.append(f"{life.name}: its program dropped {least}, and it ended with {dict(drops)}")
+            calm = (not seen.excuses.may_lose_between(at, at + FLIGHT_S) for at in sent_at[droppable])
+            least = (np.fromiter(calm, bool) & seen.served[droppable]).sum()
+            if not life.was_deleted and life.since == -np.inf and drops["program"] < least:
+                breaches.append(f"{life.name}: its program dropped {least}, and it ended with {row['drops']}")
         cases += sum(life.readings[-1]["drops"].values())
     return Finding(cases, breaches)
 
@@ -337,24 +346,31 @@ def accounts_balance(seen: Evidence) -> Finding:
 
 
 def counts_keep_up(seen: Evidence) -> Finding:
-    """A reading may be later only for nodes that no controller can hear, and only if it says so."""
-    breaches, owned_up_s = [], []
+    """Of drops, and of deliveries until a rack crashes. To say that they are stale does not excuse it."""
+    breaches = []
     for life in seen.lives:
-        due, behind = _set_out(seen, life.stream, _must_be_counted(seen, life)), []
-        for row in life.readings:
-            counted = sum(row["drops"].values())
-            if counted >= len(due) or (lag_s := row["asked"] - due[counted]) <= COUNTS_LAG_S:
-                continue
-            if _is_behind_by(seen, row, due[counted]) > COUNTS_LAG_S:
-                behind.append((lag_s, row["asked"]))
-            else:
-                owned_up_s.append(lag_s)
-        if behind:
-            lag_s, at = max(behind)
-            first = f"{len(behind)} readings were behind, from {seen.record.when(behind[0][1])}"
-            breaches.append(f"{life.name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
-    remark = f"{len(owned_up_s)} more were behind in a cut and said so, by {max(owned_up_s, default=0):.1f} s"
-    return Finding(len(seen.readings), breaches, remark if owned_up_s else "")
+        due = _set_out(seen, life.stream, _must_be_counted(seen, life))
+        breaches += _behind(seen, life, "drops", due, [sum(row["drops"].values()) for row in life.readings])
+        own = seen.sent_between(life.stream, life.live, life.end)
+        due = np.sort(seen.fates.arrived[own[seen.fates.copies[own] > 0]])
+        crashes = (f for f in seen.excuses.crashes_around(life.live, life.end) if f["role"] != "switch")
+        due = due[due < min((crash["at"] for crash in crashes), default=np.inf) - COUNTS_LAG_S]
+        breaches += _behind(seen, life, "deliveries", due, [row["delivered"] or 0 for row in life.readings])
+    return Finding(len(seen.readings), breaches)
+
+
+def _behind(seen: Evidence, life: Life, what: str, due: np.ndarray, counts: list[int]) -> list[str]:
+    lines, behind = [], defaultdict(list)
+    for row, counted in zip(life.readings, counts, strict=True):
+        if counted < len(due) and (lag_s := row["asked"] - due[counted]) > COUNTS_LAG_S:
+            behind["said so" if row.get("stale_counts_s") else "did not say so"].append((lag_s, row["asked"]))
+    for honesty, lags in behind.items():
+        first = (
+            f"{len(lags)} readings of {what} were behind and {honesty}, from {seen.record.when(lags[0][1])}"
+        )
+        lag_s, at = max(lags)
+        lines.append(f"{life.name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
+    return lines
 
 
 def counts_never_run_ahead(seen: Evidence) -> Finding:
@@ -373,13 +389,12 @@ def counts_never_run_ahead(seen: Evidence) -> Finding:
 
 def counts_are_shown(seen: Evidence) -> Finding:
     """A leader must not keep its counts fresh by showing none. Only a control fault excuses it."""
-    faults = [fault for fault in seen.record.notes["fault"] if fault["role"] in excuses.LEADERLESS_ROLES]
     breaches, longest_s = [], 0.0
     for start, end in pairwise(reading["ended"] for reading in seen.readings):
         due = start + COUNTS_LAG_S
-        for fault in faults:
-            if fault["at"] < end:
-                due = max(due, fault["until"] + excuses.FAIL_OVER_S + CATCH_UP_S)
+        for since, until in seen.excuses.outages:
+            if since < end:
+                due = max(due, until + CATCH_UP_S)
         if end > due:
             breaches.append(f"no counts were shown for {end - start:.1f} s from {seen.record.when(start)}")
         longest_s = max(longest_s, end - start)
@@ -420,11 +435,20 @@ def counted_lives(seen: Evidence) -> list[Life]:
 
 
 def registers_keep_count(seen: Evidence) -> Finding:
-    """A flow's packets count 1, 2, 3 in the order in which they were sent. Only a crash excuses a slip."""
-    slips = [slip for life in counted_lives(seen) for slip in register_slips(seen, life)]
-    calm = [serial for serial, start, end in slips if not seen.excuses.crashes_around(start, end)]
-    cases = sum(len(seen.sent_between(life.stream, life.live, life.end)) for life in counted_lives(seen))
-    return Finding(cases, seen.bunches(calm, "broke their flow's count"))
+    """A flow's packets count 1, 2, 3 in the order in which they were sent.
+
+    Only the crash of a holder excuses a slip, and only one that lost writes can explain.
+    """
+    reordered, others, cases = [], [], 0
+    for life in counted_lives(seen):
+        cases += len(seen.sent_between(life.stream, life.live, life.end))
+        for serial, start, end in register_slips(seen, life):
+            if _only_overtaken(seen, life, serial, start - BUFFERING_S, end + BUFFERING_S):
+                reordered.append(serial)
+            elif not seen.excuses.crashed_holders(life.name, start, end):
+                others.append(serial)
+    breaches = seen.bunches(others, "broke their flow's count, with no holder crashed")
+    return Finding(cases, breaches + seen.bunches(reordered, "met their register out of order"))
 
 
 def _repeats(seen: Evidence, life: Life) -> np.ndarray:
@@ -456,7 +480,10 @@ def register_losses(life: Life, at: float) -> int:
 
 
 def lost_writes_are_reported(seen: Evidence) -> Finding:
-    """A deployment that is deleted within seconds of the loss has no status left to show it in."""
+    """The report must follow the last write that was lost.
+
+    A deployment that is deleted within seconds of the loss has no status left to show it in.
+    """
     silent, cases = [], 0
     for life in counted_lives(seen):
         repeats = set(_repeats(seen, life).tolist())
@@ -465,9 +492,10 @@ def lost_writes_are_reported(seen: Evidence) -> Finding:
             if serial not in repeats or not failures or life.end < at + BUFFERING_S:
                 continue
             start, end = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
-            reported = register_losses(life, end) > register_losses(life, start) and any(
+            since = max(start, before)
+            reported = register_losses(life, end) > register_losses(life, since) and any(
                 (event["what"], event["deployment"]) == ("register_writes_lost", life.name)
-                and start < event["at_s"] < end
+                and since < event["at_s"] < end
                 for event in seen.record.notes["event"]
             )
             if not reported and not _only_overtaken(seen, life, serial, start - excuses.CRASH_S, end):

@@ -145,7 +145,7 @@ def changes_are_audited(seen: Evidence) -> Finding:
 
 
 def rollouts_end(seen: Evidence) -> Finding:
-    """Each version is live within a minute, not counting time under a hold or a fault that passes."""
+    """Each version is live within a minute, not counting time under a hold, in a stop or with no leader."""
     breaches, waits_s = [], []
     for life in seen.lives:
         for version in life.versions:

@@ -1,13 +1,15 @@
-"""Targets for how long things take. Unlike a broken promise, a miss may be a busy machine's."""
+"""How long things take. A miss may be a busy machine's. All but a leader's succession are targets."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
+from ..machines import CONTROL_MACHINES
 from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding, spread
 
 TRAFFIC_BACK_S = 0.2
 COPIES_BACK_S = 30
+SUCCESSOR_AFTER_A_KILL_S, SUCCESSOR_AFTER_A_PAUSE_S = 0.3, 3.5
 
 
 def _within(seen: Evidence, waits: list[tuple[Note, float]], limit_s: float) -> Finding:
@@ -22,6 +24,23 @@ def _within(seen: Evidence, waits: list[tuple[Note, float]], limit_s: float) -> 
 def _lone_kills(seen: Evidence) -> list[Note]:
     kills = [f for f in seen.excuses.failures if f["role"] == "switch" and f["how"] != "pause"]
     return [kill for kill in kills if len(kill["names"]) == 1]
+
+
+def leaders_are_replaced(seen: Evidence) -> Finding:
+    """By when the successor was last asked and did not lead, or a second before it first answered."""
+    breaches, waits_s = [], defaultdict(list)
+    for note in seen.record.notes["succession"]:
+        faults = (f for f in seen.record.notes["fault"] if f["role"] == "leader" or "cut" in f)
+        fault = min((f for f in faults if f["at"] >= note["at"]), key=lambda f: f["at"], default=None)
+        if not fault or ("cut" in fault and not set(CONTROL_MACHINES) <= set(fault["cut"]["from"])):
+            continue
+        waited_until = max(note["refused"], min(note["succeeded"], fault["until"]) - excuses.CRASH_S)
+        waits_s[fault["how"]].append(wait_s := waited_until - fault["struck"])
+        if wait_s > (SUCCESSOR_AFTER_A_KILL_S if fault["how"] == "kill" else SUCCESSOR_AFTER_A_PAUSE_S):
+            when = seen.record.when(fault["at"])
+            breaches.append(f"no other led for {wait_s:.2f} s after the {fault['how']} at {when}")
+    remark = "; ".join(f"{how}: {spread(waits)}" for how, waits in waits_s.items())
+    return Finding(sum(map(len, waits_s.values())), breaches, remark)
 
 
 def edits_resume(seen: Evidence) -> Finding:
