@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from . import errands
+from .ledger import LEDGER
 from .machines import CONTROL_MACHINES, NODE_MACHINES
 from .overload import GREEDY, MODEST
 from .probes import CONTROLLED, MIRROR, TALLY, WRITTEN
@@ -543,9 +544,11 @@ def _overtake(role: str, how: str, since_s: float, until_s: float) -> Lie:
 
 
 def _hold_up_after_a_return(record: Record) -> None:
+    """Among quick packets, one takes half a second."""
     _fail(record, "switch", _switches(record)[:1], 9.5)
     record.notes["fault"][0]["how"] = "pause"
-    record.received["at"][_pulse_arrivals(record)[-1]] += 14
+    record.received["at"] = record.sent["at"][record.received["serial"]] + 0.01
+    record.received["at"][_pulse_arrivals(record)[-1]] += 0.5
     _clue(record, "probe.pulse")
 
 
@@ -685,7 +688,7 @@ def _beside_a_bystander(lie: Lie, name: str = "probe.pulse") -> Lie:
 
 
 def _amid_a_fault(lie: Lie, role: str, how: str, switch: int = 0) -> Lie:
-    """One fault lasts for the whole run. The errands' deployments have the last two switches."""
+    """One fault lasts for the whole run. The check's own deployments have the last two switches."""
 
     def stricter(record: Record) -> None:
         lie(record)
@@ -693,7 +696,7 @@ def _amid_a_fault(lie: Lie, role: str, how: str, switch: int = 0) -> Lie:
         record.notes["fault"] = [{"role": role, "how": how, "names": [_switches(record)[switch]], **span}]
         _place(record, errands.METERED)
         record.notes["routed"] += [
-            record.notes["routed"][0] | {"name": n} for n in (errands.STEERED, WRITTEN)
+            record.notes["routed"][0] | {"name": n} for n in (errands.STEERED, WRITTEN, LEDGER)
         ]
 
     return stricter
@@ -959,6 +962,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     ],
     "full_frames_pass": [
         _answer_a_frame("full"),
+        _amid_a_fault(_answer_a_frame("full"), "switch", "kill"),
         _answer_a_frame("grown"),
         _answer_a_frame("oversize", False),
     ],

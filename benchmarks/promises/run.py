@@ -19,7 +19,7 @@ from .cluster import PATIENCE_S, Api, Processes
 from .controller import Controllers
 from .errands import METERED, STEERED, Errands
 from .faults import PHASES, Saboteur
-from .ledger import Ledger, race_deletions
+from .ledger import LEDGER, Ledger, race_deletions
 from .observer import Observer
 from .poller import Poller, polling
 from .probes import depth_of, probe_streams
@@ -75,7 +75,7 @@ class Run:
         flows = traffic.flows_of(streams, vxlan)
         with (
             traffic.receiving(receiver, streams, folder),
-            polling(self.api, self.recorder, [*names, METERED, STEERED]),
+            polling(self.api, self.recorder, [*names, METERED, STEERED, LEDGER]),
             self._jobs(self._watches(observer)),
         ):
             with traffic.sending(streams, flows, self.settings.pps, self.settings.seed, folder):

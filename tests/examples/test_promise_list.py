@@ -16,7 +16,7 @@ def rows():
 
 def test_no_promise_has_left_the_list():
     numbers = [int(number) for number, _ in rows()]
-    assert numbers == list(range(1, max(109, len(numbers)) + 1))
+    assert numbers == list(range(1, max(126, len(numbers)) + 1))
 
 
 def test_the_list_names_only_checks_that_exist():

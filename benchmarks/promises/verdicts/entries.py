@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from ..probes import CONTROLLED
 from .evidence import Evidence, Finding, spread
 
 ANSWERED_WITHIN_S = 5  # Beyond this a write has waited, even on a busy machine.
@@ -59,7 +60,10 @@ def writes_last(seen: Evidence) -> Finding:
 
 
 def _hindrances(seen: Evidence, name: str) -> list[tuple[float, float]]:
-    """Its writes may wait for a leader, for routes round a host or a rack of its own, or for an undo."""
+    """Its writes may wait for a leader, for routes round a host or a rack of its own, or for an undo.
+
+    A controller also has to connect again once its token has been replaced.
+    """
     spans, allowed = list(seen.excuses.outages), seen.excuses
     racks = {
         end for s in seen.streams if s["name"] == name for v in s["versions"].values() for end in v[0]["ends"]
@@ -73,6 +77,8 @@ def _hindrances(seen: Evidence, name: str) -> list[tuple[float, float]]:
                 ]
             )
             spans.append((failure["at"], led + ROUTED_WITHIN_S))
+    rotations = (each for each in seen.record.notes["operation"] if each["what"] == "rotation")
+    spans += [(each["at"], each["until"] + ANSWERED_WITHIN_S) for each in rotations if name == CONTROLLED]
     undos = (write for write in seen.record.notes["write"] if write["name"] == name and "restored" in write)
     return spans + [(undo["began"], undo["ended"]) for undo in undos]
 

@@ -9,7 +9,7 @@ from bisect import bisect
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
-from ..ledger import ANSWER_WITHIN_S, TABLES
+from ..ledger import ANSWER_WITHIN_S, LEDGER, TABLES
 from ..programs import WRITING_TABLES
 from ..record import Note
 from .evidence import Evidence, Finding
@@ -203,7 +203,7 @@ def full_frames_pass(seen: Evidence) -> Finding:
             end = min((arrival["at"] for arrival in arrivals[packet["serial"]]), default=packet["at"])
             if packet["size"] != "short" and _mtu_may_fall(seen, start, end):
                 continue
-            if not got and seen.excuses.may_lose_between(packet["at"], packet["at"] + ANSWER_WITHIN_S):
+            if not got and seen.excuses.may_lose_of(LEDGER, packet["at"], packet["at"] + ANSWER_WITHIN_S):
                 continue
             cases += 1
             if got not in answers[packet["size"]]:

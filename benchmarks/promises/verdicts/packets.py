@@ -8,14 +8,14 @@ import numpy as np
 
 from ..record import Note
 from . import excuses
-from .evidence import FLIGHT_S, Evidence, Finding, Life
+from .evidence import FLIGHT_S, Evidence, Finding, Life, spread
 
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
 BUFFERING_S = 21  # The documents say "about 20 s".
 TOO_LATE_S = 30
 COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their generation has closed.
-HELD_UP_S = 2  # No packet waits longer for the order of its flow.
+SETTLED_S = 2  # A failure this soon after a return could hold up the same packets.
 _PROGRAMS_REASONS = ("program", "no_such_port", "too_many_passes")
 _BY_FAILURES = ("no_path", "endpoint_overload", "clone_lost", "too_late")
 _OTHER_TOTALS = ("entered", "replicated", "delivered", "register_losses")
@@ -102,20 +102,19 @@ def woken_nodes_carry(seen: Evidence) -> Finding:
 
     Those that are lost are blamed by the checks of failures. The delays before the pause are allowed for.
     """
-    sent_at, late, cases = seen.record.sent["at"], [], 0
+    sent_at, breaches, held_up_s = seen.record.sent["at"], [], []
     delays = np.where(seen.fates.copies > 0, seen.fates.arrived - sent_at, 0)
     for pause in (failure for failure in seen.excuses.failures if failure["how"] == "pause"):
         start, end = pause["out_until"], pause["out_until"] + 1
-        others = seen.excuses.failures_around(start, end + HELD_UP_S)
-        if any(other["out_until"] > start for other in others) or seen.excuses.is_stopped(
-            start, end + HELD_UP_S
-        ):
+        others = seen.excuses.failures_around(start, end + SETTLED_S)
+        if any(f["out_until"] > start for f in others) or seen.excuses.is_stopped(start, end + SETTLED_S):
             continue
-        cases += 1
         before = (pause["at"] - COUNTS_LAG_S < sent_at) & (sent_at + delays < pause["at"])
-        allowed_s = HELD_UP_S + delays[before].max(initial=0)
-        late += np.flatnonzero((start < sent_at) & (sent_at < end) & (delays > allowed_s)).tolist()
-    return Finding(cases, seen.bunches(late, f"were held up for over {HELD_UP_S} s after a return"))
+        extra_s = np.where((start < sent_at) & (sent_at < end), delays - delays[before].max(initial=0), 0)
+        held_up_s.append(extra_s.max())
+        late = np.flatnonzero(extra_s > excuses.WAKE_S)
+        breaches += seen.bunches(late, f"were held up after a return, at worst by {held_up_s[-1]:.1f} s")
+    return Finding(len(held_up_s), breaches, spread(held_up_s))
 
 
 def buffering_ends(seen: Evidence) -> Finding:
