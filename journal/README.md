@@ -125,7 +125,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Real cuts still cost packets, and are counted late](bug-real-cuts-still-cost-packets-and-time.md)
-- [With no leader, the crash of an owner's domain can stop every flow](bug-the-crash-of-an-owners-domain-stops-its-flows.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -461,6 +460,7 @@ Some of these name a part that is still open.
 - [With `copies: 1`, one crash emptied a register](bug-one-copy-crash-emptied-registers.md)
 - [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
 - [With no leader, one dead relay ended a register's replication](bug-a-dead-relay-ended-replication.md)
+- [With no leader, the crash of an owner's domain stopped every flow](bug-the-crash-of-an-owners-domain-stops-its-flows.md)
 - [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)
 - [With no token, pipelined requests filled an orchestrator](bug-pipelined-requests-filled-the-leader.md)
 - [Workers saw no switch as down](bug-workers-saw-no-switch-as-down.md)

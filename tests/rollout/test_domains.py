@@ -58,8 +58,7 @@ def test_the_crash_of_one_of_three_domains_stops_no_holder(victim, name):
     stuck = crash(cluster, "xyz"[victim])
     for holder in {owner, standby} - dead:
         assert not cluster.situation.progress(holder, generation).lacking
-    # With the owner, a flow's backup may have lost a switch too. That is several failures on one route.
-    assert owner in dead or not stuck
+    assert not stuck
     for node in sorted(dead):
         cluster.wiring.start(node)
     expect_counting_to_go_on(cluster, f"{name}:r0")
@@ -84,10 +83,3 @@ def test_an_owner_outlasts_the_crash_of_the_only_other_domain_with_no_leader():
     cluster = cluster_on("xy", "a", (1, 1, 0))
     assert holders(cluster)[0] == "y-spine"
     assert not crash(cluster, "x")
-
-
-@pytest.mark.xfail(reason="The backups to a standby may turn round in its owner's domain.", strict=True)
-def test_flows_outlast_the_crash_of_their_owners_domain_with_no_leader():
-    for name, victim in product("abcd", range(3)):
-        cluster = cluster_on("xyz", name, (*(rack for rack in range(3) if rack != victim), victim))
-        assert not crash(cluster, "xyz"[victim])

@@ -154,21 +154,33 @@ class Protector:
     def _with_standby(
         self, course: _Course, segment: int, path: Path, end: int, failure: _Failure
     ) -> NextHops:
-        """Follows a path, and turns to the standby if the failed neighbour is on it and proves dead."""
-        if not self._hosts[segment].standby or failure.neighbour not in path[1:]:
+        """Follows a path, and turns to the standby where it meets the failed neighbour, if that proves dead.
+
+        So it does where it enters the owner's domain, if that is the neighbour's and may have failed as one.
+        """
+        hosts, domain = self._hosts[segment], self._domain(failure.neighbour)
+        if not hosts.standby:
             return (self._graph.follow(path, end),)
-        at = path.index(failure.neighbour, 1) - 1
-        next_hops = (
-            self._graph.follow(path[at:], end),
-            *self._to_standby(course, segment, path[at], failure),
-        )
-        if at == 0:
-            return next_hops
-        return (self._graph.follow(path[: at + 1], self._graph.forward(path[at], next_hops)),)
+        is_the_owners = self._domain(hosts.active[0]) == domain != self._domain(hosts.standby)
+        next_hops: NextHops = ()
+        for at in reversed(range(len(path) - 1)):
+            enters = is_the_owners and self._domain(path[at]) != domain == self._domain(path[at + 1])
+            onward = self._graph.forward(path[at + 1], next_hops) if next_hops else end
+            next_hops = (onward,)
+            if enters or path[at + 1] == failure.neighbour:
+                next_hops += self._to_standby(course, segment, path[at], failure)
+        return next_hops or (end,)
+
+    def _domain(self, node: str) -> str | None:
+        switch = self._finder.view.network.fabric.switches.get(node)
+        return switch.domain if switch else None
 
     def _to_standby(self, course: _Course, segment: int, start: str, failure: _Failure) -> NextHops:
-        standby = self._hosts[segment].standby
-        if standby and (path := self._path(start, standby, failure, course.mbps, round_node=True)):
+        """Adds a way to the standby, which keeps off the failed neighbour's whole domain if it can."""
+        if not (standby := self._hosts[segment].standby):
+            return ()
+        path = self._path(start, standby, failure, course.mbps, round_node=True, round_domain=True)
+        if path:
             return (self._graph.follow(path, self._stand_in(course, segment, standby, failure)),)
         return ()
 
@@ -233,7 +245,14 @@ class Protector:
         return ()
 
     def _path(
-        self, start: str, goal: str, failure: _Failure, mbps: float, *, round_node: bool
+        self,
+        start: str,
+        goal: str,
+        failure: _Failure,
+        mbps: float,
+        *,
+        round_node: bool,
+        round_domain: bool = False,
     ) -> Path | None:
         """Finds a bypass round the neighbour or only round the link, and notes the load that it shifts.
 
@@ -245,6 +264,8 @@ class Protector:
         if self._closed:
             obstacles = Obstacles(obstacles.nodes | (self._closed - {goal}), obstacles.links)
         path = self._closest_path(start, goal, obstacles)
+        if path and round_domain:
+            path, obstacles = self._round_domain(path, obstacles, self._domain(failure.neighbour))
         if path and any(self._is_full(switch) for switch in path[1:-1]):
             path, obstacles = self._round_full_switches(path, obstacles)
         shifted = self._shifted[failure.neighbour]
@@ -273,6 +294,17 @@ class Protector:
         if key not in self._closest:
             self._closest[key] = self._finder.find(start, goal, obstacles, slack_hops=_SLACK_HOPS)
         return self._closest[key]
+
+    def _round_domain(self, path: Path, obstacles: Obstacles, domain: str | None) -> tuple[Path, Obstacles]:
+        """Adds a domain to the obstacles of a path that only crosses it, if there is as short a way round."""
+        domains = list(map(self._domain, path))
+        if domain not in domains or domain in (None, domains[0], domains[-1]):
+            return path, obstacles
+        switches = self._finder.view.network.fabric.switches
+        inside = {name for name, switch in switches.items() if switch.domain == domain}
+        more = Obstacles(obstacles.nodes | inside, obstacles.links)
+        other = self._closest_path(path[0], path[-1], more)
+        return (other, more) if other and len(other) <= len(path) else (path, obstacles)
 
     def _is_full(self, switch: str) -> bool:
         return self._graph.counts[switch] >= self._finder.most_entries(switch)
