@@ -282,6 +282,7 @@ Some of these name a part that is still open.
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
 - [A stop just after every node had restarted was answered, and did not hold](bug-a-stop-just-after-a-restart-did-not-hold.md)
 - [A stopped cluster on etcd could not be restored, verified or backed up](bug-stopped-etcd-cluster.md)
+- [A stopped cluster's backup rolled registers back, unreported](bug-a-stopped-clusters-backup-rolled-registers-back.md)
 - [A store member that kept crashing let an old disk vote, and an acknowledged write was lost](bug-crashing-member-let-an-old-disk-vote.md)
 - [A store that lacked only writes went unnoticed](bug-an-old-store-hid-later-writes.md)
 - [A stranger passed the check of who listens](bug-a-stranger-passed-the-check-of-the-listener.md)

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler, restoring
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail, lost_since
@@ -459,6 +459,28 @@ def test_a_backup_of_a_stopped_cluster_brings_its_cells_back():
     restore(cluster)
     restart_all(cluster)
     expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.parametrize("is_stopped_again", [False, True])
+def test_the_cells_of_a_stop_do_not_come_back_once_the_cluster_has_run_on(is_stopped_again):
+    cluster = counting_cluster()
+    stop(cluster)
+    backup = cluster.leader.state
+    start(cluster)
+    expect_counting_to_go_on(cluster)
+    if is_stopped_again:
+        stop(cluster)
+    for booked in (1, 2):
+        restore(cluster, backup)
+        assert (cluster.leader.state.saved_cells, losses(cluster)) == ({}, booked)
+
+
+def test_the_cells_of_a_stop_are_used_and_reported_if_the_store_is_lost():
+    cluster = counting_cluster()
+    stop(cluster)
+    backup = cluster.leader.state
+    state = restoring.restored(backup, cluster.fabric, after_serial=0, now_s=cluster.now_s)
+    assert (state.saved_cells, state.totals["a"].register_losses) == (backup.saved_cells, 1)
 
 
 def test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach():

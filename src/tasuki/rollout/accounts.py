@@ -266,6 +266,10 @@ def book_lost_registers(situation: Situation, generation: Generation, registers:
     known = situation.state.generations[generation.number].doubtful
     if news := registers - known:
         situation.update_generation(generation, doubtful=known | news)
-        add_to_totals(situation.state, generation.deployment, register_losses=1)
-        message = f"Writes may have been lost from {', '.join(sorted(news))}."
-        situation.record("register_writes_lost", message, deployment=generation.deployment)
+        report_lost_registers(situation, generation.deployment, news)
+
+
+def report_lost_registers(situation: Situation, deployment: str, registers: set[str]) -> None:
+    add_to_totals(situation.state, deployment, register_losses=1)
+    message = f"Writes may have been lost from {', '.join(sorted(registers))}."
+    situation.record("register_writes_lost", message, deployment=deployment)

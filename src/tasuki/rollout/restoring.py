@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from tasuki.fabric import Fabric, Reason
+from tasuki.p4 import is_added
 from tasuki.place import Network, gate
 from tasuki.rollout import accounts
 from tasuki.rollout.hardware.changes import forget_lost_detours
@@ -17,7 +18,7 @@ from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.routes import keep_room_of_detour
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Event, Generations, Node, Nodes, Release, State, Tally, Totals
+from tasuki.rollout.state import Deployment, Event, Generations, Node, Nodes, Release, State, Tally, Totals
 from tasuki.rollout.stopping import without_routes
 from tasuki.rollout.totals import add_to_totals, is_kept
 
@@ -34,7 +35,7 @@ def restored(
     for generation in state.generations.values():
         if generation.lost:
             add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
-    _book_unsaved_registers(state, fabric, now_s)
+    _book_unsaved_registers(state, latest, fabric, now_s)
     for current in filter(None, map(saved.current, saved.deployments)):
         keep_room_of_detour(state, current, is_stopping=True)
     for deployment in saved.deployments.values():
@@ -82,17 +83,42 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
         state.deployments[name] = replace(state.deployments[name], has_unclosed_routes=True)
 
 
-def _book_unsaved_registers(state: State, fabric: Fabric, now_s: float) -> None:
-    """Book the registers whose cells were on the switches, and so are in no backup.
+def _book_unsaved_registers(state: State, latest: State | None, fabric: Fabric, now_s: float) -> None:
+    """Book the registers whose cells were on the switches, and so are in no backup, or have changed since.
 
     One with no standby has an older copy in the store. It starts afresh all the same, like the others.
+    If the store is lost, nobody knows whether the cells of a stop are the latest. They are used, and booked.
     """
     situation = Situation(Network(fabric), state, Observed(), now_s)
-    for deployment in state.deployments:
-        if current := state.current(deployment):
-            accounts.book_lost_registers(situation, current, {*current.routing.holders, *current.keepers})
-            for register in current.routing.holders:
-                state.saved_cells.pop(register, None)
+    for name, deployment in state.deployments.items():
+        if latest and (booked := latest.totals.get(name, Totals()).register_losses):
+            state.totals[name] = replace(state.totals.get(name, Totals()), register_losses=booked)
+        lost, current = _in_switches(state, name), state.current(name)
+        doubtful = _registers(state, deployment) - lost
+        outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
+        for register in (*outdated, *(current.routing.holders if current else ())):
+            state.saved_cells.pop(register, None)
+        lost |= outdated if latest else doubtful
+        if current:
+            accounts.book_lost_registers(situation, current, lost)
+        elif lost:
+            accounts.report_lost_registers(situation, name, lost)
+
+
+def _registers(state: State, deployment: Deployment) -> set[str]:
+    """Return the tenant's registers in each version that has served or could."""
+    releases = state.releases_of(deployment)
+    return {each.id for release in releases for each in release.build.registers if not is_added(each.name)}
+
+
+def _in_switches(state: State, deployment: str) -> set[str]:
+    current = state.current(deployment)
+    return {*current.routing.holders, *current.keepers} if current else set()
+
+
+def _has_changed(register: str, deployment: str, saved: State, latest: State) -> bool:
+    is_in_use = register in _in_switches(latest, deployment)
+    return is_in_use or latest.saved_cells.get(register) != saved.saved_cells.get(register)
 
 
 def misfits(state: State, fabric: Fabric) -> list[Reason]:
