@@ -277,6 +277,7 @@ Some of these name a part that is still open.
 - [A standby that had been away in a flip stood in with old cells](bug-a-standby-stood-in-stale-after-a-flip.md)
 - [A standby that had been away stood in with old cells](bug-a-stale-standby-stood-in.md)
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
+- [A standby that took over just as new routes were laid lost its writes](bug-a-standby-took-over-beside-a-flip.md)
 - [A step of the schedule lacked some detours](bug-a-step-lacked-some-detours.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)

@@ -153,6 +153,23 @@ def test_a_standby_does_not_replace_an_owner_that_went_on_alone_unaware_of_a_com
     expect_counting_to_go_on(cluster)
 
 
+def test_a_standby_to_which_packets_may_have_turned_hands_its_cells_to_the_next_owner():
+    cluster = counting_cluster()
+    owner, standby = holders(cluster)
+    first = cluster.leader.state.current("a")
+    with cluster.stalled():
+        pause(cluster, [owner])
+        rest(cluster, 2)
+        wake(cluster, owner)
+        rest(cluster, 1)
+    assert cluster.submit("a", "X", entries="other", pps=1001) is None
+    cluster.until(lambda: cluster.leader.state.current("a").number != first.number)
+    assert holders(cluster) == (owner, standby)
+    actions = [entry.action for entry in cluster.leader.state.current("a").routing.entries[standby]]
+    assert any(isinstance(action, Export) and action.hand_over for action in actions)
+    expect_counting_to_go_on(cluster)
+
+
 @pytest.mark.parametrize("is_leader_stalled", [True, False])
 def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_leader_stalled):
     cluster = Scenario(small_clos(pods=3))

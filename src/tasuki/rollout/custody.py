@@ -158,10 +158,25 @@ def sources(
     found, unsettled = {}, set()
     for register in _registers(release):
         rows = [tuple(filter(situation.up, each)) for each in needed(situation, current, register)]
+        if current and rows and all(rows):
+            rows += [(each,) for each in _about_to_stand_in(situation, current, register)]
         found[register] = tuple(dict.fromkeys(switch for row in rows for switch in row))
         if len({row[:1] for row in rows}) > 1:
             unsettled.add(register)
     return found, frozenset(unsettled)
+
+
+def _about_to_stand_in(situation: Situation, current: Generation, register: str) -> list[str]:
+    """List the standbys that may take over before new routes are committed, or before that is reported.
+
+    Packets have turned to them, or could. What they then write must reach the next owner.
+    """
+    owner, *standbys = current.routing.holders.get(register, ("",))
+    if not standbys or current.number not in situation.observed.troubled:
+        return []
+    reports = filter(None, (situation.progress(node, current) for node in current.routing.entries))
+    is_doubted = any(owner in progress.cut or register in progress.lacking for progress in reports)
+    return [each for each in standbys if is_doubted and situation.up(each)]
 
 
 def usable_hosts(situation: Situation, current: Generation | None, release: Release) -> Hosts:
