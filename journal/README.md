@@ -111,12 +111,11 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
-- [A frozen machine wakes, and its replaced owner runs a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
-- [A standby lacks what its owner wrote while they were cut apart](bug-a-cut-off-standby-lacks-writes.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [After a loss of power, fewer packets have entered than have come out](bug-a-power-loss-leaves-entered-too-low.md)
+- [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
@@ -175,6 +174,7 @@ Some of these name a part that is still open.
 - [A flipped bit spread to an etcd member that was long away, and the sound one was wiped](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A forbidden sender filled a tenant's socket](bug-a-forbidden-sender-filled-a-tenants-socket.md)
 - [A frame that grew too large got no ICMP, as its rack restarted or after it was buffered](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
+- [A frozen machine woke, and its replaced owner ran a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
 - [A gNMI subscriber was never told of ports that an edit adds or removes](bug-a-subscriber-missed-new-ports.md)
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
 - [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)
@@ -345,6 +345,7 @@ Some of these name a part that is still open.
 - [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)
 - [An old split outlived its mending](bug-an-old-split-outlived-its-mending.md)
 - [An old word of stuck packets held a port back for 2 s](bug-an-old-word-of-stuck-packets-held-a-port.md)
+- [An owner let out packets before it noticed a cut, and their writes were lost](bug-an-owner-ran-on-before-it-noticed-a-cut.md)
 - [An undo brought a deleted deployment back](bug-an-undo-revived-a-deleted-deployment.md)
 - [An undo brought back rows that its version never had](bug-an-undo-brought-back-deleted-rows.md)
 - [An undo discarded every write once a meter had rates](bug-an-undo-dropped-a-controllers-rows.md)

@@ -1,25 +1,21 @@
-# Open: a standby lacks what its owner wrote while they were cut apart
+# Open: both holders of a register can run in a partition
 
 **Seen.** In the simulator, with cuts and no crash, a counting register repeats some numbers. The loss is reported. The promise check and a review of the fixes for registers saw it too.
 
-**What was mended.** [A frozen owner](bug-a-frozen-owner-kept-its-latest-writes.md) has sent its writes ahead of its packets. [A dead relay](bug-a-dead-relay-ended-replication.md) no longer ends
+**What was mended.** [A packet leaves its owner](bug-an-owner-ran-on-before-it-noticed-a-cut.md) only once the standby has its writes. [A dead relay](bug-a-dead-relay-ended-replication.md) no longer ends
 replication. [A standby that has missed writes](bug-a-stale-standby-stood-in.md) does not stand in. And [at most one holder goes on](bug-both-holders-ran-in-a-partition.md) once it has noticed a partition.
 
 **What is left.**
 
-1. An owner runs packets until it notices a cut, which takes up to about a second if that is silent. If the standby then takes over, it lacks those writes.
-2. A leader makes an owner of the holder that it can reach. If that is the one that stopped, because the partition cut the two routes only at its own domain, the other is still running.
-3. Where no two routes share no switch, both holders go on as before, or one dead relay would stop the deployment.
+1. A leader makes an owner of the holder that it can reach. If that is the one that stopped, because the partition cut the two routes only at its own domain, the other is still running.
+2. Where no two routes share no switch, both holders go on as before, or one dead relay would stop the deployment.
 
-**Why the second and the third have no fix.** A machine without power, and one that is cut off, look the same from outside: silent. Take a cell that two flows share, and a partition with a holder and a flow on each side.
+**Why these have no fix.** A machine without power, and one that is cut off, look the same from outside: silent. Take a cell that two flows share, and a partition with a holder and a flow on each side.
 
 - If the other side has lost its power, a side's packets have a path, and the brief forbids dropping them. So the side with the leader must go on, whichever holder it has.
 - A holder that has lost only the other holder must go on with no leader, since backups cover any one failure. It cannot tell that from a partition that has the other holder, and the leader, behind the same links.
 
 So both run, and one side's packets miss the other's writes. To stop either breaks the brief's fifth promise after a mere crash.
-
-**Why the first was not mended.** Each packet would have to wait in the owner until the standby has acknowledged its writes, and be run again elsewhere if that stays away. That is a round trip for every
-packet, and a new stage in the native datapath. It would shorten nothing in the other two cases.
 
 | option | why it lost |
 |---|---|
@@ -29,5 +25,5 @@ packet, and a new stage in the native datapath. It would shorten nothing in the 
 
 **Why the report can be wrong.** While the owner is silent, nobody knows whether it has later writes. So `register_losses` says that writes *may* have been lost, when the standby takes over.
 
-**Test.** `test_no_write_is_lost_before_an_owner_notices_a_cut` in `tests/forwarding/test_standbys.py` is expected to fail.
+**Test.** `test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_alone` in `tests/forwarding/test_standbys.py` is expected to fail.
 `tests/simulator/test_registers.py` checks that nothing else costs a write.

@@ -16,12 +16,9 @@ rules are as they were. In eight such pauses no number came twice.
 | Packets wait for an acknowledgement | That adds a round trip, and [does not help in a partition](bug-a-cut-off-standby-lacks-writes.md). |
 | Reserve links for a message with each packet | Deployments that fit today would be refused. |
 
-**What is left.** Early writes are left out where a link has a queue or no capacity to spare, and for some rounds of a register with millions of cells. The standby then
-trails by up to 50 ms, as before. Packets that the owner is running at the instant when it freezes may leave when it wakes, with numbers that the standby has used since.
+**Since then.** Early writes did not help in a partition, and were [replaced by receipts](bug-an-owner-ran-on-before-it-noticed-a-cut.md) after all.
 
-**Test.** `test_the_standby_has_the_writes_of_every_packet_that_has_left_an_owner_which_then_freezes` and
-`test_a_standby_that_takes_over_from_an_owner_frozen_between_two_ticks…` in `tests/emulator/node/test_traffic.py`, four in
-`tests/emulator/datapath/test_datapath.py`, and `test_early_writes_never_displace_later_ones` in `tests/simulator/test_registers.py`.
+**Test.** `test_a_standby_that_takes_over_from_an_owner_frozen_between_two_ticks…` in `tests/emulator/node/test_traffic.py`.
 
 **Cost.** A message for each batch that writes. In one run each of `examples`, on a busy machine, the switches took 0.22 cores for 0.15 at 3,000 packets a second, and 0.67 for 0.65
 at 400,000. It was not measured on `kestrel`.

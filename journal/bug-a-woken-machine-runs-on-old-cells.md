@@ -1,15 +1,13 @@
-# Open: a frozen machine wakes, and its replaced owner runs a backlog on old cells
+# A frozen machine woke, and its replaced owner ran a backlog on old cells
 
-**Seen.** Found by a tester of the fix that lets only one holder run, in 4 of 16 freezes of 5 s. The old owner ran some 250 packets that its
-rack had taken in meanwhile, and their writes were lost. `register_losses` rose.
+**Seen.** Found by a tester of the fix that lets only one holder run, in 5 of 20 freezes of 5 s. The old owner delivered some 250 packets
+that its rack had taken in meanwhile, and their writes were lost. `register_losses` rose.
 
-**Cause.** By reading, the first relay towards the standby is on the same machine, so that session survives. The owner hears of the break
-only from the relay, and the rack's packets can come first.
+**Cause.** The first relay towards the standby was on the same machine, so that session survived. The owner heard of the break only from the
+relay, and the rack's packets could come first.
 
-**Fix.** None tried. A node that finds that it has stood still could hold its owners' packets until a route to the standby has answered from
-end to end.
+**Fix.** Such packets [get no receipt](bug-an-owner-ran-on-before-it-noticed-a-cut.md), and never leave.
 
-**Test.** `test_no_write_is_lost_before_an_owner_notices_a_cut` in `tests/forwarding/test_standbys.py` is expected to fail, for the same
-cause. The freeze has no test of its own.
+**Test.** `test_no_write_is_lost_before_an_owner_notices_a_cut` in `tests/forwarding/test_standbys.py`.
 
-**Cost.** None.
+**Cost.** What the old owner runs of that backlog is dropped, and counted as `switch_failure`.

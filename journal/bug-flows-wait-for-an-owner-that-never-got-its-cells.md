@@ -8,6 +8,9 @@ The old owner had every write and a path, and packets were dropped as `no_path` 
 **What a fix needs.** A node on the hand-over's route may know that its link died before the `Close` came. It would have to report that, and then refuse to pass on
 a repetition, which the new owner can ask for with no leader. That was not tried: a mistake in it loses writes, where the bug costs counted packets.
 
+**Tried.** Since [receipts](bug-an-owner-ran-on-before-it-noticed-a-cut.md), an earlier holder that is now the standby could safely stand in. That did not help: in a drain
+the new owner has no standby yet, and so awaits no receipt.
+
 **Test.** `test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_hand_over` in `tests/rollout/test_custody.py`, which is expected to fail.
 
 **Found by.** The simulator's check of paths.

@@ -335,7 +335,7 @@ def test_a_long_hold_is_released_over_several_turns_and_in_order():
     scene, second = Scene(stateful(1, "b")), stateful(2, "d", earlier="b")
     scene.prepare(second)
     scene.paused.add("b")
-    scene.flip(second)
+    scene.commit("west", "tenant", (1, 2))
     scene.run()
     ballast = [Step("x" * 1000, "", {})]
     for number in range(packets := 3 * TURN_BYTES // 1000):

@@ -4,13 +4,31 @@ from itertools import product
 
 import pytest
 
-from tasuki.forwarding import Deliver, Export, Forward, Ingress, Run
+from tasuki.forwarding import Deliver, Export, Forward, Ingress, Phase, Run
+from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
 from tasuki.forwarding.messages import Claim
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
-from tests.support.graphs import COUNT, Graph, stateful
+from tests.support.graphs import COUNT, VNI, Graph, stateful
+from tests.support.network import frame
 
 SEEDS = range(8)
+
+
+def send_unheard(scene, packets, *links):
+    """Sends packets while some links lose all that is put into them, and nobody has noticed."""
+    for number in range(scene.sent, scene.sent + packets):
+        scene.send("west", VNI, frame(number % 4, number))
+    scene.sent += packets
+    settle_unheard(scene, *links)
+
+
+def settle_unheard(scene, *links):
+    while scene.busy_links():
+        if "".join(link := scene.rng.choice(scene.busy_links())) in links:
+            del scene.queues[link]
+        else:
+            scene.step(*link)
 
 
 def standby_has_all(scene):
@@ -27,7 +45,6 @@ def test_the_witness_carries_the_writes_while_their_own_route_is_broken(link, se
         scene.cut(*link)
     send(scene, 10)
     scene.tick_all()
-    assert [route.neighbour for route in scene.nodes["b"].standby_routes()] == ["c"]
     assert standby_has_all(scene)
 
 
@@ -46,14 +63,13 @@ def test_a_witness_that_returns_carries_the_writes_if_their_own_route_does_not(s
 
 def test_an_owner_that_is_deposed_before_it_notices_a_break_sends_its_cells_by_the_witness():
     scene = Scene(stateful(1, "b"))
-    send(scene, 10)
-    scene.tick("b")
-    scene.queues.pop(("b", "d"))
+    send_unheard(scene, 10, "bd")
     scene.nodes["d"].end_session("b")
     scene.nodes["d"].receive("c", Claim(1, 0))
     scene.pump("d")
     scene.run()
     assert standby_has_all(scene)
+    assert len(scene.delivered) == 10
 
 
 def with_a_standby_that_has_missed_writes(seed):
@@ -127,16 +143,16 @@ def test_no_write_is_lost_where_a_partition_leaves_each_holder_one_relay(owners_
 def test_a_standby_that_is_cut_off_runs_nothing_until_it_has_its_owners_last_cells(seed):
     scene = Scene(stateful(1, "b"), seed)
     send(scene, 10)
-    scene.tick("b")
-    scene.queues.pop(("b", "d"))
+    send_unheard(scene, 10, "bd")
     for link in ("bd", "cd", "ab", "ac"):
         scene.cut(*link)
     scene.traffic(10)
     scene.run(scene.rng)
-    assert len(scene.delivered) == 10
+    assert not scene.progress(1)["d"].took_over
+    assert all(packet.number < 20 for _, packet in scene.delivered)
     for _ in range(3):
         retry(scene)
-    assert len(scene.delivered) == 20
+    assert len(scene.delivered) == 30
     assert scene.counts_are_exact()
 
 
@@ -150,14 +166,105 @@ def test_an_owner_that_is_cut_off_with_a_sender_runs_no_more_packets():
     assert scene.progress(1)["b"].lacking == {COUNT.id}
 
 
-@pytest.mark.xfail(reason="An owner runs packets until it notices that it has been cut off.", strict=True)
-def test_no_write_is_lost_before_an_owner_notices_a_cut():
-    scene = Scene(stateful(1, "b"))
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_write_is_lost_before_an_owner_notices_a_cut(seed):
+    """It still reaches both ports. So does an owner whose whole machine wakes from a freeze."""
+    scene = Scene(stateful(1, "b"), seed)
     send(scene, 10)
-    scene.tick("b")
-    scene.queues.pop(("b", "d"))
+    send_unheard(scene, 10, "bd", "bc")
     fence(scene, "b")
     send(scene, 10)
+    wake(scene, "b")
+    send(scene, 10)
+    assert scene.counts_are_exact()
+    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
+
+
+def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_standby():
+    scene = Scene(stateful(1, "b"))
+    send_unheard(scene, 1, "bd")
+    for _ in range(OVERDUE_TICKS):
+        scene.tick("b")
+    send_unheard(scene, 10, "bd")
+    assert scene.nodes["b"].owns(COUNT.id, 1)
+    fence(scene, "b")
+    send(scene, 10)
+    wake(scene, "b")
+    assert scene.counts("tenant") == {"entered": 21, "delivered": 20, "switch_failure": 1}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("silent", ["d", "c", "a"])
+def test_packets_that_wait_for_a_silent_standby_or_relay_all_go_on_in_order(silent, seed):
+    scene = Scene(stateful(1, "b", between="a"), seed)
+    scene.cut("west", "c" if silent == "c" else "a")
+    scene.paused.add(silent)
+    for _ in range(2 * OVERDUE_TICKS):
+        send(scene, 2)
+        scene.tick("b")
+    fence(scene, silent)
+    assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+    assert scene.counts_are_exact()
+
+
+@pytest.mark.parametrize("ending", ["heals", "stays the owner", "is replaced"])
+def test_what_waits_in_an_owner_that_is_cut_off_leaves_only_if_its_cells_go_on(ending):
+    scene = Scene(stateful(1, "b", between="a"))
+    send(scene, 10)
+    send_unheard(scene, 10, "ba")
+    scene.cut("a", "b")
+    scene.cut("c", "b")
+    assert len(scene.delivered) == 10
+    if ending == "heals":
+        for _ in range(3):
+            retry(scene)
+    else:
+        second = stateful(2, "b" if ending == "stays the owner" else "d", between="a")
+        scene.prepare(second)
+        scene.flip(second)
+        scene.run()
+        assert scene.phases(1) == {Phase.CLOSED}
+    assert len(scene.delivered) == (10 if ending == "is replaced" else 20)
+    send(scene, 10)
+    assert scene.counts_are_exact()
+
+
+def test_an_owner_that_has_stopped_with_a_receipt_for_all_that_has_left_is_not_ahead():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    send_unheard(scene, 10, "bd")
+    divide(scene, "ab")
+    scene.tick_all()
+    assert not scene.progress(1)["b"].ahead
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_controllers_write_is_safe_only_once_the_standby_has_it(is_cut_off):
+    scene, outcomes = Scene(stateful(1, "b")), []
+    scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+    scene.nodes["b"].when_safe(COUNT.id, 1, outcomes.append)
+    scene.pump("b")
+    assert not outcomes
+    if is_cut_off:
+        fence(scene, "b")
+        send(scene, 1)
+        wake(scene, "b")
+    scene.run()
+    assert outcomes == [not is_cut_off]
+
+
+@pytest.mark.xfail(reason="Each side sees only what it would see after the other's crash.", strict=True)
+def test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_alone():
+    scene, graph = Scene(stateful(1, "b")), Graph(2, registers=(COUNT,))
+    fence(scene, "d")
+    send(scene, 10)
+    run = graph.add("d", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
+    scene.resume("d")
+    scene.prepare(graph.routes())
+    scene.flip(graph.routes())
+    send(scene, 10)
+    assert len(scene.delivered) == 20
     assert scene.counts_are_exact()
 
 

@@ -222,6 +222,7 @@ class Wiring:
             elif isinstance(notice, Delivery):
                 for _, frame in split_records(notice.records):
                     self.promises.delivered(notice.port, frame)
+        process.machine.export()
 
     def _send(self, process: Process, now_s: float) -> None:
         for neighbour in list(process.machine.waiting):

@@ -1,13 +1,9 @@
 """With no crash, a register loses nothing, unless a standby has stood in for its owner."""
 
-from collections import Counter
-
 import pytest
 
 from tasuki.forwarding import Export
-from tasuki.forwarding.messages import Writes
 from tasuki.rollout import Totals, owner_of, reconciler, stopping
-from tests.simulator.nodes import Wiring
 from tests.simulator.promises import NO_DROPS, expect
 from tests.simulator.world import Weather, World
 
@@ -16,25 +12,6 @@ def _handing_over(generation):
     for node, entries in generation.routing.entries.items():
         if any(isinstance(entry.action, Export) and entry.action.hand_over for entry in entries):
             yield node
-
-
-class EarlyWiring(Wiring):
-    """Owners also send early writes, as their datapaths do, and now and then leave some out."""
-
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self.sent = Counter()
-
-    def _receive(self, process):
-        super()._receive(process)
-        for route in process.machine.standby_routes():
-            session, (epoch, writes) = process.sessions.get(route.neighbour), route.stamp
-            is_clear = session and route.neighbour not in process.machine.waiting
-            if is_clear and route.cells.changed and self.rng.random() < 0.8:
-                self.sent[route] += 1
-                stamp, cells = (epoch, writes + self.sent[route]), route.cells.snapshot()
-                early = Writes(route.tag, route.generation, route.register, stamp, cells, replace=False)
-                session.queues[route.neighbour].append(early)
 
 
 class PausingWorld(World):
@@ -112,11 +89,3 @@ def test_no_pause_cut_or_stop_costs_a_write(first):
         except Exception as error:
             error.add_note(f"The seed was {seed}.")
             raise
-
-
-@pytest.mark.parametrize("first", range(100, 120, 5))
-def test_early_writes_never_displace_later_ones(first):
-    for seed in range(first, first + 5):
-        world = PausingWorld(seed)
-        world.wiring = EarlyWiring(world.rng, world.fabric, world.promises)
-        world.run()

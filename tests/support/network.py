@@ -192,6 +192,7 @@ class Network:
         while name not in self.paused:
             for notice in node.advance():
                 self._heed(name, notice)
+            node.export()
             for neighbour in list(node.waiting):
                 if neighbour in self.down or name in self.down:
                     node.end_session(neighbour)

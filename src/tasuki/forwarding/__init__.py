@@ -31,7 +31,6 @@ from tasuki.forwarding.machine import (
     Outbox,
     Outgrown,
     Rewritten,
-    StandbyRoute,
     TooBig,
     check_routes,
 )
@@ -94,7 +93,6 @@ __all__ = [
     "Rewritten",
     "Run",
     "SenderRule",
-    "StandbyRoute",
     "TooBig",
     "cell_words",
     "cells_in_a_page",

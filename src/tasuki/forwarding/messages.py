@@ -5,8 +5,6 @@ import msgspec
 from tasuki.forwarding.node import NodeRoutes
 
 Stamp = tuple[int, int]
-STAMP_STEP = 1 << 16
-"""What a node adds to a stamp's second part. The numbers in between are for its datapath's early writes."""
 
 Order = tuple[str, float]
 """A controller's write of a register: its name, and the time of day at the leader that ordered it."""
@@ -163,6 +161,14 @@ class Repeated(_Message, frozen=True):
     is_final: bool = False
 
 
+class Receipt(_Message, frozen=True):
+    """A standby has these stamps. It goes back along a route of writes, as a `Repeat` does."""
+
+    generation: int
+    entry: int
+    stamps: tuple[Stamp, ...]
+
+
 class Broken(_Message, frozen=True):
     """A route of register writes has a dead link, beyond so many relays. If it `goes_back` along that route,
     `entry` is an index on the sender.
@@ -204,6 +210,7 @@ GenerationMessage = (
     | Writes
     | Repeat
     | Repeated
+    | Receipt
     | Broken
     | Ahead
 )

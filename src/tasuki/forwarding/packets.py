@@ -61,6 +61,8 @@ RELEASED = 0
 # For the frames that a segment has made too large for their link, and for those so large that this may yet
 # happen. The first takes no more once it has so many bytes, and the second may wait until it has.
 GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
+# For packets that are to wait until a standby has their writes. Such an exit's backup is where they go then.
+GATE_OUTLET = SAMPLES_OUTLET + 5
 TRACE_BODY = struct.Struct("<QQQ")
 """What a segment puts in those outlets: the size of a frame that grew, or else the fingerprint that it left
 with; then the fingerprint that it came with, and the port that it came by."""
@@ -227,6 +229,7 @@ class Loop(Protocol):
     def readdress(
         self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
     ) -> tuple[bytes, bytes]: ...
+    def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]: ...
 
 
 def origin(revision: int, tag: int, group: int) -> int:
@@ -442,6 +445,18 @@ class PacketLoop:
                 words.append(origin(each >> REVISION_SHIFT, tag, group))
         return bytes(fitting), words.tobytes()
 
+    def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]:
+        """Returns the packets within their demand, and the oldest others for which those leave room."""
+        packets = list(zip(memoryview(origins).cast("Q"), split_records(records), strict=True))
+        room_bytes -= sum(len(record(tag, packet)) for _, (tag, packet) in packets if not tag & EXCESS)
+        kept, words = bytearray(), array("Q")
+        for each, (tag, packet) in packets:
+            room_bytes -= len(record(tag, packet)) if tag & EXCESS else 0
+            if not tag & EXCESS or room_bytes >= 0:
+                kept += record(tag, packet)
+                words.append(each)
+        return bytes(kept), words.tobytes()
+
     def _first_live_exit(self, tag: int, group: int, dead_links: Collection[int]) -> Exit | None:
         entrances = (rule for rule in self._ingress.values() if rule and rule.tag == tag)
         rule = self._rules.get(tag) or next(entrances, None)
@@ -454,7 +469,8 @@ class PacketLoop:
     def _show_queues(self, rule: Rule, link: int) -> None:
         if self.queue_between and rule.runner and rule.runner.reads_queues:
             for port, exit_ in rule.exits.items():
-                rule.runner.set_queue(port, self.queue_between(link, exit_.outlet) if exit_ else Queue())
+                onward = exit_.backup if exit_ and exit_.outlet == GATE_OUTLET else exit_
+                rule.runner.set_queue(port, self.queue_between(link, onward.outlet) if onward else Queue())
 
     def _pass(self, tag: int, rule: Rule, link: int, packet: _Packet) -> None:
         if rule.runner is None:

@@ -17,8 +17,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath, python_datapath
-from tasuki.emulator.engine import Cells, Segment, connected_socket, listening_socket, send_datagrams
-from tasuki.forwarding.messages import Writes
+from tasuki.emulator.engine import Segment, connected_socket, listening_socket, send_datagrams
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
@@ -131,68 +130,6 @@ def test_packets_do_not_wait_behind_register_writes(new_bench):
     bench.feed(frame(frames.WRITES, b"cells") + packets(b"after"))
     assert bench.sent() == [(NEXT_TAG, b"after")]
     assert bench.upcalls() == [(Upcall.WRITES, IN, b"cells")]
-
-
-def exported_cells(bench):
-    cells, subject = Cells(16, 8), frames.subject_of_early_writes(3, "r", (6, 100))
-    bench.datapath.add_export(1, OUT, NEXT_TAG, subject, cells.values, cells.marks, cells.value_bytes)
-    return cells
-
-
-def write_as_a_packet(cells, index, value):
-    cells.apply(records := cells.records_for([index], value))
-    cells.writes += 1
-    return records
-
-
-def test_writes_go_early_once_and_ahead_of_their_packets_and_are_still_to_be_taken(new_bench):
-    cells = exported_cells(bench := new_bench())
-    written = []
-    for number in (1, 2):
-        written.append(write_as_a_packet(cells, number, 9))
-        bench.feed(packets(b"one"))
-        (kind, body), (later_kind, _) = bench.frames_on(OUT)
-        assert (kind, later_kind) == (frames.EARLY_WRITES, frames.PACKETS)
-        assert frames.decode_early_writes(body) == Writes(
-            NEXT_TAG, 3, "r", (6, 100 + number), written[-1], False
-        )
-    assert cells.nonzero() == {1: 9, 2: 9}
-    assert cells.snapshot() == cells.take_changes() == b"".join(written)
-
-
-def test_early_writes_overtake_nothing_that_python_holds_and_end_with_their_export(new_bench):
-    cells = exported_cells(bench := new_bench())
-    bench.datapath.set_queue(OUT, True, 0)
-    write_as_a_packet(cells, 1, 9)
-    bench.datapath.poll()
-    assert not bench.frames_on(OUT)
-    bench.datapath.set_queue(OUT, False, 0)
-    bench.datapath.poll()
-    assert len(bench.frames_on(OUT)) == 1
-    bench.datapath.remove_export(1)
-    write_as_a_packet(cells, 1, 8)
-    bench.datapath.poll()
-    assert not bench.frames_on(OUT)
-
-
-def test_early_writes_leave_a_links_reserve_alone(new_bench):
-    cells = exported_cells(bench := new_bench(credit_bytes=1010, reserve_bytes=1000))
-    write_as_a_packet(cells, 1, 9)
-    bench.feed(frame(frames.EARLY_WRITES, frames.TAG.pack(TAG) + bytes(20)))
-    assert not bench.frames_on(OUT)
-    assert not bench.upcalls()
-
-
-def test_early_writes_are_passed_on_beside_those_that_end_here_but_not_past_any_that_python_holds(new_bench):
-    bench, passing, ending = new_bench(), frames.TAG.pack(TAG) + b"cells", frames.TAG.pack(99) + b"cells"
-    bench.feed(frame(frames.EARLY_WRITES, ending) + frame(frames.EARLY_WRITES, passing))
-    assert bench.frames_on(OUT) == [(frames.EARLY_WRITES, frames.TAG.pack(NEXT_TAG) + b"cells")]
-    bench.datapath.set_queue(OUT, True, 0)
-    bench.feed(frame(frames.EARLY_WRITES, passing))
-    bench.datapath.set_queue(OUT, False, 0)
-    bench.feed(frame(frames.WRITES, passing))
-    assert not bench.frames_on(OUT)
-    assert [body for _, _, body in bench.upcalls()] == [ending, passing, passing]
 
 
 def test_register_writes_are_passed_on_but_never_past_any_that_python_holds(new_bench):

@@ -128,8 +128,6 @@ def receive_frames(machine, neighbour, data):
             machine.receive_packets(neighbour, body)
         elif kind == frames.WRITES:
             machine.receive(neighbour, frames.decode_writes(body))
-        elif kind == frames.EARLY_WRITES:
-            machine.receive(neighbour, frames.decode_early_writes(body))
         elif kind == frames.MESSAGE:
             machine.receive(neighbour, frames.decode_message(body))
 

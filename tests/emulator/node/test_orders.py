@@ -8,8 +8,8 @@ from tests.support.graphs import COUNT, stateful
 from tests.support.waiting import until
 
 
-def write(node, generation, value, *, at_s=0.0):
-    node.write_once(
+async def write(node, generation, value, *, at_s=0.0):
+    await node.write_once(
         COUNT.id, generation, ("the request", at_s), lambda cells: cells.apply(cells.records_for([0], value))
     )
 
@@ -19,7 +19,7 @@ async def written_and_counted(start_rig, value):
     rig = await start_rig()
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
     await until(lambda: COUNT.id in rig.progress(1)["d"].confirmed)
-    write(rig.nodes["b"], 1, value)
+    await write(rig.nodes["b"], 1, value)
     await rig.traffic(1)
     await rig.all_delivered()
     await until(lambda: rig.nodes["d"].cells(COUNT.id)[0] == value + 1)
@@ -33,11 +33,11 @@ async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(start
     await rig.flip(stateful(2, "d", earlier=earlier, deliver_to=rig.deliver_to))
     await rig.reach(1, Phase.CLOSED)
     await until(lambda: COUNT.id in rig.progress(2)["d"].confirmed)
-    write(rig.nodes["d"], 2, value, at_s=1)
+    await write(rig.nodes["d"], 2, value, at_s=1)
     assert rig.nodes["d"].cells(COUNT.id)[0] == value + 1
 
 
 async def test_a_name_may_be_used_again_once_the_leader_has_forgotten_it(start_rig):
     rig = await written_and_counted(start_rig, 5)
-    write(rig.nodes["b"], 1, 5, at_s=ORDERS_LAST_S)
+    await write(rig.nodes["b"], 1, 5, at_s=ORDERS_LAST_S)
     assert rig.nodes["b"].cells(COUNT.id)[0] == 5

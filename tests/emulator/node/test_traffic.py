@@ -5,7 +5,6 @@ import contextlib
 import functools
 import multiprocessing
 import os
-import select
 import signal
 import socket
 import time
@@ -14,11 +13,11 @@ from collections import Counter
 import pytest
 
 from tasuki.emulator.node.load import MachineLoad
-from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
 from tests.support.process_probes import process_probe_of
-from tests.support.waiting import PATIENCE_S, eventually, until
+from tests.support.waiting import until
 
 
 def counts_are_exact(packets):
@@ -48,7 +47,7 @@ async def test_the_standby_carries_on_the_count_of_a_killed_owner(start_rig, one
     rig = await start_rig(one_machine=one_machine)
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
     await rig.traffic(40)
-    await until(lambda: sum(rig.nodes["d"].cells(COUNT.id).nonzero().values()) == 40)
+    await rig.all_delivered()
     rig.kill("b")
     await until(lambda: all(progress.cut for name, progress in rig.progress(1).items() if name != "west"))
     await rig.traffic(40)
@@ -56,26 +55,18 @@ async def test_the_standby_carries_on_the_count_of_a_killed_owner(start_rig, one
     assert rig.progress(1)["d"].took_over == {COUNT.id}
 
 
-async def test_the_standby_has_the_writes_of_every_packet_that_has_left_an_owner_which_then_freezes(
-    start_rig,
-):
+async def test_a_packet_leaves_its_owner_only_once_the_standby_has_its_writes(start_rig):
     rig = await start_rig()
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
     await rig.traffic(8)
     await rig.all_delivered()
-    standby = rig.nodes["d"]
-    # Nothing is awaited from here on, so the owner has no tick. Only the datapaths run.
-    for _ in range(3):
+    with rig.stopped("d"):
         rig.send(Packet(0, rig.sent).frame())
-        assert select.select([rig.host], [], [], PATIENCE_S)[0]
-        rig.host.recv(65535)
-
-    def count_at_standby():
-        with standby.exclusive():
-            return standby.cells(COUNT.id)[0]
-
-    with rig.stopped("b"):
-        eventually(lambda: count_at_standby() == 4)
+        await until(lambda: rig.nodes["b"].cells(COUNT.id)[0] == 2)
+        await asyncio.sleep(2 * TICK_S)
+        assert len(rig.received) == 8
+    await rig.all_delivered()
+    assert rig.nodes["d"].cells(COUNT.id)[0] == 2
 
 
 @pytest.fixture
@@ -90,7 +81,7 @@ async def owner_apart(start_rig):
         await until(installed.is_set)
         await rig.flip(routes, ready.is_set)
         await rig.traffic(8)
-        await until(lambda: len(rig.nodes["d"].cells(COUNT.id).nonzero()) == 8)
+        await rig.all_delivered()
         rig.owner_pid, rig.fence_s = owner.pid, fence_s
         yield rig
     finally:

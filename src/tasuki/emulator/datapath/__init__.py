@@ -28,7 +28,7 @@ shared                 what those four have in common
 import time
 from collections.abc import Callable
 
-from tasuki.emulator.datapath.interface import Datapath, Rate, TrafficClass, Upcall
+from tasuki.emulator.datapath.interface import GATED, Datapath, Rate, TrafficClass, Upcall
 from tasuki.emulator.datapath.thread import PythonDatapath
 from tasuki.emulator.engine import NativeLoop
 from tasuki.forwarding.packets import Loop, PacketLoop
@@ -47,4 +47,13 @@ def python_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
     return PythonDatapath(loop, fence_s), loop
 
 
-__all__ = ["Datapath", "NewDatapath", "Rate", "TrafficClass", "Upcall", "native_datapath", "python_datapath"]
+__all__ = [
+    "GATED",
+    "Datapath",
+    "NewDatapath",
+    "Rate",
+    "TrafficClass",
+    "Upcall",
+    "native_datapath",
+    "python_datapath",
+]

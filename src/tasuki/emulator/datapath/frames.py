@@ -11,15 +11,11 @@ from tasuki.forwarding import Batch, Message
 from tasuki.forwarding.messages import Goodbye, Order, Stamp, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
-PACKETS, MESSAGE, PROBE, ALIVE, WRITES, EARLY_WRITES = range(6)
-"""`WRITES` is a message too, but packets may overtake it. It starts with its tag, which each hop swaps.
-
-So does `EARLY_WRITES`, which goes on with a number to add to its stamp, its subject, and then cells.
-"""
+PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
+"""`WRITES` is a message too, but packets may overtake it. It starts with its tag, which each hop swaps."""
 
 HEADER = struct.Struct("<BI")
 TAG = struct.Struct("<H")
-EARLY_START, _SUBJECT_LENGTH = struct.Struct("<HH"), struct.Struct("<I")
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
@@ -27,7 +23,6 @@ PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
 _writes_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp, bytes, bool, tuple[Order, ...]])
-_subject_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp])
 
 
 def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
@@ -62,28 +57,10 @@ def decode_writes(body: bytes) -> Writes:
         raise InputError(f"A neighbour sent register writes that cannot be read: {error}.") from error
 
 
-def subject_of_early_writes(generation: int, register: str, stamp: Stamp) -> bytes:
-    subject = _encode((generation, register, stamp))
-    return _SUBJECT_LENGTH.pack(len(subject)) + subject
-
-
-def decode_early_writes(body: bytes) -> Writes:
-    try:
-        tag, number = EARLY_START.unpack_from(body)
-        start = EARLY_START.size + _SUBJECT_LENGTH.size
-        end = start + _SUBJECT_LENGTH.unpack_from(body, EARLY_START.size)[0]
-        generation, register, (epoch, writes) = _subject_decoder.decode(body[start:end])
-    except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"A neighbour sent register writes that cannot be read: {error}.") from error
-    if writes + number >= 1 << 64:
-        raise InputError("A neighbour sent register writes whose stamp is too high.")
-    return Writes(tag, generation, register, (epoch, writes + number), body[end:], replace=False)
-
-
 def split_frame(stream: bytearray) -> tuple[int, bytes | None]:
     """Returns the first frame's kind, and its body unless that is cut short. Its header must be whole."""
     kind, length = HEADER.unpack_from(stream)
-    if kind > EARLY_WRITES or length > _LARGEST_FRAME_BYTES:
+    if kind > WRITES or length > _LARGEST_FRAME_BYTES:
         raise InputError(f"A neighbour sent a frame of kind {kind} and {length} bytes.")
     end = HEADER.size + length
     return kind, bytes(stream[HEADER.size : end]) if end <= len(stream) else None

@@ -1,7 +1,6 @@
 """What a node asks of a datapath, and what it is told. Links have the numbers that the machine gave them."""
 
 import enum
-from mmap import mmap
 from typing import NamedTuple, Protocol
 
 
@@ -33,8 +32,10 @@ class Upcall(enum.IntEnum):
     """
     WRITES = 12
     """The body is register writes that end here, or could not be passed on at once."""
-    EARLY_WRITES = 13
-    """Likewise. Those that end here wait until Python looks for another reason."""
+
+
+GATED = 4
+"""The bit of `wake_on` for packets in `GATE_OUTLET`."""
 
 
 class TrafficClass(enum.IntEnum):
@@ -61,7 +62,7 @@ class Datapath(Protocol):
     def lock(self) -> None: ...
 
     def unlock(self, wake_on: int, /) -> None:
-        """`wake_on` says whether `MOVED` and `SEGMENT_RAN` are to ring the doorbell, or can wait."""
+        """`wake_on` says whether `MOVED`, `SEGMENT_RAN` and `GATED` are to ring the doorbell, or can wait."""
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         """Handle what it returns, and call again until it returns nothing. That lets held-up links go on."""
@@ -96,15 +97,6 @@ class Datapath(Protocol):
         """Raises OSError if the session has died."""
 
     def probe(self, link: int, /) -> None: ...
-
-    # Exports
-
-    def add_export(
-        self, key: int, link: int, tag: int, subject: bytes, values: mmap, marks: mmap, value_bytes: int, /
-    ) -> None:
-        """Sends the changes of some `Cells` ahead of the packets that made them, numbered from 1."""
-
-    def remove_export(self, key: int, /) -> None: ...
 
     # Hosts
 

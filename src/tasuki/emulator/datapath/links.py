@@ -198,18 +198,6 @@ class Link:
         """Whether a frame would go at once, and overtake nothing."""
         return self._socket >= 0 and not self.queued and not self.unsent
 
-    def _can_spare(self, size_bytes: int) -> bool:
-        """As for excess, that is the credit beyond the link's reserve."""
-        self.usable_credit()
-        return self.credit.level - max(self._reserve_bytes, 0) - self.queued_bytes >= size_bytes
-
-    def write_early(self, body: bytes) -> bool:
-        """Says whether the link could spare the credit."""
-        if not self._can_spare(len(body)):
-            return False
-        self.credit.level -= len(body)
-        return self._write_frame(frames.EARLY_WRITES, body)
-
     # Reading
 
     def _serve(self, events: int) -> None:
@@ -275,26 +263,15 @@ class Link:
         elif kind == frames.MESSAGE:
             self._tell(Upcall.MESSAGE, body)
             self._blocked = True
-        elif kind == frames.WRITES and not self._relay_writes(kind, body):
+        elif kind == frames.WRITES and not self._relay_writes(body):
             self._tell(Upcall.WRITES, body)
-        elif kind == frames.EARLY_WRITES:
-            self._take_early_writes(body)
-
-    def _take_early_writes(self, body: bytes) -> None:
-        """Those that end here need not wake Python. Those that their next link cannot spare are left out."""
-        hop = self._next_hop_of_writes(body)
-        onward = self._links.get(hop.outlet) if hop else None
-        if onward and (not onward._can_spare(len(body)) or self._relay_writes(frames.EARLY_WRITES, body)):
-            return
-        self._tell(Upcall.EARLY_WRITES, body)
-        self._shared.wants_python |= onward is not None
 
     def _next_hop_of_writes(self, body: bytes) -> Exit | None:
         if len(body) < frames.TAG.size:
             return None
         return self._shared.loop.next_hop(self._number, *frames.TAG.unpack_from(body))
 
-    def _relay_writes(self, kind: int, body: bytes) -> bool:
+    def _relay_writes(self, body: bytes) -> bool:
         """Passes register writes along their route, unless they lack credit or might overtake Python's."""
         hop = self._next_hop_of_writes(body)
         if hop is None or (onward := self._links.get(hop.outlet)) is None:
@@ -305,7 +282,7 @@ class Link:
         if onward.credit.level < len(body):
             return False
         onward.credit.level -= len(body)
-        return onward._write_frame(kind, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])
+        return onward._write_frame(frames.WRITES, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])
 
 
 def _mean_size(mean_bytes: float, records: bytes | bytearray) -> float:

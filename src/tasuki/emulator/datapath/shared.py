@@ -38,10 +38,10 @@ class Shared:
         del self.handlers[socket]
 
     def upcall(self, kind: Upcall, subject: int, body: bytes = b"") -> None:
-        """Early writes, and those that only count packets, wait until Python looks for another reason."""
+        """Those that only count packets wait until Python looks for another reason."""
         self.upcalls.append((kind, subject, body))
         self._upcall_bytes += len(body)
-        can_wait = kind in (Upcall.SHED, Upcall.UNREACHABLE, Upcall.EARLY_WRITES)
+        can_wait = kind in (Upcall.SHED, Upcall.UNREACHABLE)
         self.wants_python |= not can_wait or self._upcall_bytes > _MOST_QUIET_UPCALL_BYTES
 
     @property

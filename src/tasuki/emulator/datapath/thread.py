@@ -9,14 +9,12 @@ import os
 import select
 import threading
 import weakref
-from mmap import mmap
 
-from tasuki.emulator.datapath.exports import Export
 from tasuki.emulator.datapath.hosts import Intake, Policer, deliver
-from tasuki.emulator.datapath.interface import Rate, Upcall
+from tasuki.emulator.datapath.interface import GATED, Rate, Upcall
 from tasuki.emulator.datapath.links import WATCH, Link
 from tasuki.emulator.datapath.shared import Bucket, Shared
-from tasuki.forwarding.packets import COPIED_BYTES, MAY_GROW_OUTLET, PacketLoop
+from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLET, MAY_GROW_OUTLET, PacketLoop
 from tasuki.p4 import Queue
 
 _FULLEST_SOCKET_DATAGRAMS = 1 << 18
@@ -30,7 +28,6 @@ class PythonDatapath:
         self._intakes: dict[int, Intake] = {}
         self._policers: dict[int, Policer] = {}
         self._deliveries: dict[int, tuple[int, int]] = {}
-        self._exports: dict[int, Export] = {}
         self._watch_at = math.inf
         self._wake_on = 0
         self._stopping = False
@@ -60,13 +57,13 @@ class PythonDatapath:
 
     def unlock(self, wake_on: int, /) -> None:
         self._wake_on = wake_on
-        self._send_early_writes()
         self._give_lock()
         os.eventfd_write(self._nudge, 1)
 
     def _give_lock(self) -> None:
         shared = self._shared
         activity = Upcall.MOVED * shared.moved | Upcall.SEGMENT_RAN * shared.loop.ran
+        activity |= GATED * (GATE_OUTLET in shared.loop.outlets)
         if shared.wants_python or activity & self._wake_on:
             os.eventfd_write(self._doorbell, 1)
         self._lock.release()
@@ -111,7 +108,6 @@ class PythonDatapath:
                 intake.serve()
         self._watch_links()
         shared.read_clock()  # Segments take time, and a neighbour is trusted only if it was heard lately.
-        self._send_early_writes()
         self._empty_outlets()
 
     def is_behind(self) -> bool:
@@ -139,7 +135,10 @@ class PythonDatapath:
                 deliver(self._shared, *self._deliveries[number], records)
                 del outlets[number]
             elif number not in self._links:
-                self._shared.wants_python |= number != MAY_GROW_OUTLET or len(records) > COPIED_BYTES
+                may_wait = number == GATE_OUTLET or (
+                    number == MAY_GROW_OUTLET and len(records) <= COPIED_BYTES
+                )
+                self._shared.wants_python |= not may_wait
             elif self._links[number].send_packets(records, origins):
                 del outlets[number]
 
@@ -184,20 +183,6 @@ class PythonDatapath:
 
     def probe(self, link: int, /) -> None:
         self._links[link].probe()
-
-    # Exports
-
-    def add_export(
-        self, key: int, link: int, tag: int, subject: bytes, values: mmap, marks: mmap, value_bytes: int, /
-    ) -> None:
-        self._exports[key] = Export(self._links[link], tag, subject, values, marks, value_bytes)
-
-    def remove_export(self, key: int, /) -> None:
-        self._exports.pop(key, None)
-
-    def _send_early_writes(self) -> None:
-        for export in self._exports.values():
-            export.send(self._shared.now)
 
     # Hosts
 

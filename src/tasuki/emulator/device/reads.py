@@ -66,7 +66,7 @@ async def answer(device: Device, query: Query) -> bytes:
             device.node.restore_cells(register, generation, page)
             return b""
         case externs.FillOrder(register_id, generation, fills, name, at_s):
-            device.node.write_once(register_id, generation, (name, at_s), partial(_fill, fills))
+            await device.node.write_once(register_id, generation, (name, at_s), partial(_fill, fills))
             return b""
         case externs.PacketOutOrder(deployment, frames, vni, sender, numbers, made_for):
             if sender:

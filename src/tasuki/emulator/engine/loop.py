@@ -80,6 +80,9 @@ class NativeLoop:
     ) -> tuple[bytes, bytes]:
         return _native.readdress_batch(records, origins, tag, group, exit_.tag, exit_.most_bytes)
 
+    def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]:
+        return _native.shed_excess_of_batch(records, origins, room_bytes)
+
     def take_counts(self) -> list[tuple[int, int, int]]:
         """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []

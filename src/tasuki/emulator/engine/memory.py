@@ -20,8 +20,8 @@ _HUGE_PAGE_WORDS = (2 << 20) // WORD_BYTES
 INDEX_BYTES = 4
 WRITES, CHANGED, _HEAD_WORDS = range(3)
 HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
-DIRTY, _CLEAN, SENT_EARLY = b"\x01", b"\x02", b"\x03"
-_WRITTEN = _CLEAN, DIRTY, SENT_EARLY
+DIRTY, _CLEAN = b"\x01", b"\x02"
+_WRITTEN = _CLEAN, DIRTY
 
 
 def words_for(bits: int) -> int:
@@ -56,7 +56,6 @@ class Cells:
     Cells travel as records of an index and an absolute value, so applying one twice does no harm.
     `values` holds each cell in whole words, least significant first. `marks` holds the write count,
     a flag for any change, and a byte for each cell: never written, dirty, or written and since taken.
-    A dirty cell that the datapath has sent early has a mark of its own, and is still to be taken.
     """
 
     def __init__(self, width_bits: int, size: int) -> None:
@@ -118,12 +117,7 @@ class Cells:
 
     def copy_of(self, span: range) -> tuple[bytes, bytes]:
         """Returns the marks and the values of some cells, as a `Page` has them."""
-        marks = (
-            self._cell_marks[span.start : span.stop]
-            .tobytes()
-            .replace(DIRTY, _CLEAN)
-            .replace(SENT_EARLY, _CLEAN)
-        )
+        marks = self._cell_marks[span.start : span.stop].tobytes().replace(DIRTY, _CLEAN)
         return marks, self.values[span.start * self._stride : span.stop * self._stride]
 
     def page_of(self, start: int, marks: bytes, values: bytes) -> Page:
@@ -159,7 +153,7 @@ class Cells:
         if not self.changed:
             return b""
         self._head[CHANGED] = 0
-        return self._collect(SENT_EARLY, _CLEAN) + self._collect(DIRTY, _CLEAN)
+        return self._collect(DIRTY, _CLEAN)
 
     def apply(self, records: bytes, *, replace: bool = False) -> None:
         """Stores the records' values. With `replace`, as for a snapshot, every other cell becomes 0."""

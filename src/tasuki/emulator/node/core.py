@@ -13,12 +13,11 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
-from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
+from tasuki.emulator.datapath import GATED, NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
-from tasuki.emulator.node.exports import Exports
 from tasuki.emulator.node.grown import GrownTracer
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
@@ -54,6 +53,10 @@ from tasuki.wire.directory import Directory, NodeAddresses
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
+# Under load, packets wait about this long for their writes to be exported. Each export wakes Python on its
+# whole route, and to find the changes takes time with a register's size. That may have a tenth of a core.
+EXPORT_S, _EXPORTING_SHARE = 0.01, 0.1
+_LONGEST_WAIT_FOR_A_RECEIPT_S = 2.0
 _GOODBYE_POLL_S = _REST_S = 0.002
 _LONGEST_FLUSH_S = 1.0
 _LONGEST_SAMPLING_S = 15.0
@@ -93,8 +96,8 @@ class Node:
             new_cells=Cells,
             new_buckets=BucketCells,
             new_loop=lambda _: packet_loop,
+            spare_bytes=self._spare_bytes,
         )
-        self._exports = Exports(self._machine, self._datapath)
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -106,6 +109,7 @@ class Node:
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
         self._next_tick: asyncio.TimerHandle | None = None
+        self._next_export: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
         self._sampling_ends: dict[str, asyncio.TimerHandle] = {}
 
@@ -139,7 +143,8 @@ class Node:
         self._is_closed = True
         self._loop.remove_reader(self._datapath.doorbell())
         self._datapath.stop()
-        for pending in (self._next_turn, self._next_tick, self._next_retry, *self._sampling_ends.values()):
+        timers = (self._next_turn, self._next_tick, self._next_export, self._next_retry)
+        for pending in (*timers, *self._sampling_ends.values()):
             if pending:
                 pending.cancel()
         with self._locked():
@@ -298,14 +303,22 @@ class Node:
                 raise ConflictError(f"{self.name} does not own {register_id} at present.")
             yield cells
 
-    def write_once(
+    async def write_once(
         self, register_id: str, generation: int, order: Order, write: Callable[[Cells], None]
     ) -> None:
-        """Writes to `owned_cells`, unless this or an earlier owner has just had the same order."""
+        """Writes to `owned_cells`, unless this or an earlier owner has just had the same order.
+
+        Returns once the standby has the write too. Raises ConflictError if it may never get it.
+        """
+        outcome: asyncio.Future[bool] = self._loop.create_future()
         with self.owned_cells(register_id, generation) as cells:
             if not self._machine.has_carried_out(register_id, order):
                 write(cells)
                 self._machine.note_order(register_id, generation, order)
+            self._machine.when_safe(register_id, generation, outcome.set_result)
+        await asyncio.wait([outcome], timeout=_LONGEST_WAIT_FOR_A_RECEIPT_S)
+        if not (outcome.done() and outcome.result()):
+            raise ConflictError(f"{self.name} cannot reach the standby of {register_id} at present.")
 
     def _count_unfetched(self, deployment: str, reason: str, packets: int) -> None:
         self._machine.count_outside(deployment, reason, packets)
@@ -416,7 +429,10 @@ class Node:
         awaited = 0 if self._has_announced_traffic else Upcall.MOVED
         if self._machine.holds_registers and not self._next_tick:
             awaited |= Upcall.SEGMENT_RAN
-        return awaited
+        return awaited if self._next_export else awaited | GATED
+
+    def _spare_bytes(self, neighbour: str) -> float:
+        return self._links.by_neighbour[neighbour].spare_bytes()
 
     def _answer_doorbell(self) -> None:
         with contextlib.suppress(BlockingIOError):
@@ -451,10 +467,11 @@ class Node:
         while True:
             for notice in self._machine.advance():
                 self._act_on(notice)
+            if not self._next_export and self._machine.has_unexported_packets:
+                self._export()
             self._links.flush()
             if self._machine.settled:
                 break
-        self._exports.follow()
         if self._hosts:
             self._hosts.follow_deliveries()
         if self._machine.counts_moved and not self._has_announced_traffic:
@@ -500,6 +517,16 @@ class Node:
             now, spent_s = time.monotonic(), time.thread_time() - started_s
             self._resting_until = now + (spent_s if self._machine.deferred_bytes() else 0)
             self._overload.report_deferred(self._directory, self._machine, now)
+
+    def _export(self) -> None:
+        started_s = time.thread_time()
+        self._machine.export()
+        rest_s = max(EXPORT_S, (time.thread_time() - started_s) / _EXPORTING_SHARE)
+        self._next_export = self._loop.call_later(min(rest_s, TICK_S), self._end_rest_from_exports)
+
+    def _end_rest_from_exports(self) -> None:
+        with self.exclusive():
+            self._next_export = None
 
     def _retry(self) -> None:
         with self.exclusive():

@@ -93,6 +93,11 @@ class Link:
         wait_s = max(1 - credit_bytes, 0) / self._capacity.bytes_per_s if outbox else 0
         return min(wait_s, _LONGEST_WAIT_S)
 
+    def spare_bytes(self) -> float:
+        """Returns the credit that excess may use."""
+        credit_bytes, _, _ = self._datapath.allowance(self.number)
+        return min(credit_bytes, self._capacity.depth_bytes) - self._capacity.reserve_bytes
+
     def bound(self, outbox: Outbox, now: float) -> list[Complaint]:
         """Keeps the outbox within its memory. Returns the deployments that are to send less."""
         if outbox.size_bytes > MOST_QUEUED_BYTES:

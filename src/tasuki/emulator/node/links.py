@@ -130,8 +130,6 @@ class Links:
             self._receive(link, frames.decode_message, body)
         elif kind == Upcall.WRITES:
             self._receive(link, frames.decode_writes, body)
-        elif kind == Upcall.EARLY_WRITES:
-            self._receive(link, frames.decode_early_writes, body)
         elif kind == Upcall.ENDED:
             self._fail(link, "the neighbour ended the session, or garbled it")
         elif kind == Upcall.SILENT:

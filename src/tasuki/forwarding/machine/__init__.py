@@ -3,7 +3,7 @@
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
-from tasuki.forwarding.machine.registers import Cells, StandbyRoute
+from tasuki.forwarding.machine.registers import Cells
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
 
 __all__ = [
@@ -21,7 +21,6 @@ __all__ = [
     "Outbox",
     "Outgrown",
     "Rewritten",
-    "StandbyRoute",
     "TooBig",
     "check_routes",
 ]

@@ -14,11 +14,13 @@ from tasuki.forwarding.entries import (
     Run,
 )
 from tasuki.forwarding.machine.buffering import NoRoute
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
+from tasuki.forwarding.machine.receipts import Receipts
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.stragglers import Stragglers
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Close, Confirm, Order, Resumed, Writes
+from tasuki.p4 import is_added
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
 # A stall on the old routes ends, or is fenced as a failure, within half of that. A repair then gets as long.
@@ -46,6 +48,7 @@ class Closing:
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.with_broken_streams: set[Generation] = set()
         self.stragglers = Stragglers(traffic)
+        self.receipts = Receipts(traffic, registers)
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
@@ -85,8 +88,10 @@ class Closing:
         self.to_examine.update(dict.fromkeys(vertices))
 
     def settle(self) -> None:
-        buffer = self._traffic.buffer
-        while self.to_examine or buffer.news:
+        buffer, stirred = self._traffic.buffer, self.receipts.stirred
+        while self.to_examine or buffer.news or stirred:
+            self.examine(user for gate in stirred for user in self._registers.sharing(gate.runs[0]))
+            stirred.clear()
             if buffer.news:
                 buffer.news, self.changed = False, True
                 self.examine([*self._resuming, *self.behind_packets])
@@ -98,6 +103,7 @@ class Closing:
 
     def tick(self) -> None:
         self.stragglers.tick(self.behind_packets)
+        self.receipts.tick()
         self.order_wait_ticks = {vertex: max(left - 1, 0) for vertex, left in self.order_wait_ticks.items()}
         self.examine(self.order_wait_ticks)
         self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
@@ -159,6 +165,8 @@ class Closing:
         elif isinstance(vertex.entry.action, Import) and any(r.id == register for r in vertex.registers):
             self.account()
             self.export(self._registers.apply(writes))
+            if not (vertex.entry.action.hand_over or is_added(register.partition(":")[2])):
+                self.receipts.due[vertex] = None
             if writes.replace and not vertex.entry.action.hand_over:
                 vertex.generation.confirmed.add(register)
                 self.changed = True
@@ -178,6 +186,12 @@ class Closing:
         self._traffic.sort_output()
         for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
             self.note_use(vertex, {})
+        self.receipts.stamp()
+
+    def review_gate(self, gate: Gate) -> None:
+        if self.receipts.is_out_of_date(gate):
+            self.account()
+            self.receipts.review(gate)
 
     def note_use(self, run: Vertex, orders: Mapping[str, Order]) -> None:
         """Stamps and exports what has been written to a `Run`'s registers, by packets and by `orders`."""
@@ -209,6 +223,8 @@ class Closing:
             is_first = not seniors and not self.stragglers.are_ahead_of(vertex)
             return (keeps_order and not is_first) or any(other.held for other in seniors)
         if keeps_order and self._has_a_senior_run(vertex):
+            return True
+        if vertex.gate and vertex.gate.is_overdue and vertex not in self._traffic.deferring:
             return True
         return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
 
@@ -249,7 +265,9 @@ class Closing:
 
         A standby is judged as soon as it has packets, and an owner once it need wait no longer.
         """
-        if not (vertex.holding or vertex.lacks_cells) and self._registers.may_have_a_rival(vertex):
+        is_running = not (vertex.holding or vertex.lacks_cells)
+        is_overdue = vertex.gate is not None and vertex.gate.is_overdue
+        if is_running and (is_overdue or self._registers.may_have_a_rival(vertex)):
             self.account()
             vertex.holding = True
             self._traffic.open(vertex)
@@ -265,6 +283,8 @@ class Closing:
         if not (lacks_cells or run.standby or vertex.is_deposed):
             self.account()
             self.export(self._registers.begin_owning(vertex))
+            if vertex.gate:
+                self.review_gate(vertex.gate)
             self.changed = True
 
     def may_claim(self, generation: Generation, segment: int) -> bool:
@@ -276,6 +296,11 @@ class Closing:
         return True
 
     def _move_on(self, vertex: Vertex) -> None:
+        if vertex.is_witness:
+            self.export(self._registers.last_cells(vertex))
+        if vertex.gate:
+            self.review_gate(vertex.gate)
+            self.receipts.let_out(vertex.gate)
         if isinstance(vertex.entry.action, Run) and vertex.registers and vertex.deferred_from_s is None:
             self._review_cells(vertex, vertex.entry.action)
         may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
@@ -294,6 +319,9 @@ class Closing:
         if vertex.generation.buffered:
             self._let_buffered_go(vertex)
         if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
+            return
+        if vertex.gated_packets:
+            self.account()
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
@@ -435,8 +463,6 @@ class Closing:
             self.account()
         if isinstance(action, Export):
             vertex.whole = True
-            if vertex.is_witness:
-                self.export(self._registers.last_cells(vertex))
         elif isinstance(action, Import) and not vertex.whole:
             broken = generation.broken_hand_overs if action.hand_over else generation.broken_standby_streams
             broken.append(vertex)

@@ -7,7 +7,7 @@ dial it, and call `end_session` if that fails.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,7 +23,7 @@ from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
-from tasuki.forwarding.machine.registers import Cells, NewCells, Registers, StandbyRoute
+from tasuki.forwarding.machine.registers import Cells, NewCells, Registers
 from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
@@ -43,6 +43,7 @@ from tasuki.forwarding.messages import (
     Pong,
     Rebind,
     Recall,
+    Receipt,
     Refuse,
     Repeat,
     Repeated,
@@ -92,12 +93,16 @@ class NodeMachine:
         new_cells: NewCells,
         new_buckets: NewCells | None = None,
         new_loop: Callable[[int], Loop] = PacketLoop,
+        spare_bytes: Callable[[str], float] = lambda _: math.inf,
     ) -> None:
-        """`segments` is given a binding's cells by array name. `new_buckets` makes those of meters."""
+        """`segments` is given a binding's cells by array name. `new_buckets` makes those of meters.
+
+        `spare_bytes` says how much excess a neighbour's link could take now.
+        """
         self._name = name
         self._segments = segments
         self._registers = Registers(new_cells, new_buckets or new_cells)
-        self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes))
+        self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         self._budget_bytes = fabric.metadata_budget_bytes
         self.recable(fabric.cabling(name))
         self._generations = self._traffic.generations
@@ -147,6 +152,7 @@ class NodeMachine:
             return
         self._invitations.accepted.discard(number)
         self._closing.with_broken_streams.discard(generation)
+        self._closing.receipts.forget(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._registers.detach(vertex)
@@ -302,6 +308,8 @@ class NodeMachine:
             self._rebinding.claim(generation, message.segment)
         elif isinstance(message, Resumed):
             self._closing.note_resumed(generation, message.switch)
+        elif isinstance(message, Receipt):
+            self._closing.receipts.receive(neighbour, generation, message)
         elif isinstance(message, Repeat | Repeated | Broken | Ahead):
             self._receive_about_writes(neighbour, generation, message)
         elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
@@ -364,6 +372,11 @@ class NodeMachine:
         for generation in self._generations.values():
             self._standbys.announce(generation)
 
+    def export(self) -> None:
+        """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
+        if self._closing.receipts.needs_export:
+            self._closing.account()
+
     def deliver_all(self) -> bool:
         """For an endpoint that has had its last packet. To be called until it says that it holds none."""
         self._closing.account()
@@ -391,7 +404,8 @@ class NodeMachine:
             generation, segment = traffic.to_claim.pop()
             if closing.may_claim(generation, segment):
                 self._rebinding.claim(generation, segment)
-        if closing.to_examine or traffic.buffer.news:
+        closing.receipts.send_due()
+        if closing.to_examine or traffic.buffer.news or closing.receipts.stirred:
             self._standbys.review(list(closing.to_examine))
             closing.settle()
             self._awaited = None
@@ -448,12 +462,18 @@ class NodeMachine:
         return not (
             closing.to_examine
             or closing.changed
+            or closing.receipts.due
+            or closing.receipts.stirred
             or traffic.buffer.news
             or traffic.to_claim
             or traffic.for_hosts
             or self._notices
             or self._has_opened_ports
         )
+
+    @property
+    def has_unexported_packets(self) -> bool:
+        return any(gate.unstamped for gate in self._traffic.busy_gates)
 
     @property
     def needs_turn(self) -> bool:
@@ -470,6 +490,7 @@ class NodeMachine:
         return bool(
             self._closing.order_wait_ticks
             or self._closing.resume_wait_ticks
+            or self._closing.receipts.needs_tick
             or self._closing.stragglers.needs_tick(self._closing.behind_packets)
             or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.unstamped and self._registers)
@@ -569,10 +590,6 @@ class NodeMachine:
     def stamp(self, register_id: str) -> Stamp:
         return self._registers.stamp(register_id)
 
-    def standby_routes(self) -> Iterator[StandbyRoute]:
-        """Says where writes may be sent early, with stamps less than `STAMP_STEP` above the present ones."""
-        return self._registers.standby_routes()
-
     def owns(self, register_id: str, generation: int) -> bool:
         """Says whether a packet of this generation would use these cells here, now."""
         return self._registers.user_of(register_id, generation) is not None
@@ -586,6 +603,14 @@ class NodeMachine:
         if run := self._registers.user_of(register_id, generation):
             self._closing.note_use(run, {register_id: order})
             self._standbys.announce(run.generation)
+
+    def when_safe(self, register_id: str, generation: int, on_outcome: Callable[[bool], None]) -> None:
+        """Says in time whether cells that this node `owns` will outlast it, as they are now."""
+        self._closing.account()
+        if gate := self._generations[generation].gates.get(register_id):
+            self._closing.receipts.follow(gate, on_outcome)
+        else:
+            on_outcome(True)
 
     # Generations
 

@@ -2,7 +2,8 @@
 
 import enum
 from collections import Counter, deque
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
+from dataclasses import dataclass, field
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,
@@ -21,6 +22,7 @@ from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.messages import Refuse, Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
+from tasuki.p4 import is_added
 
 
 class Recovery(enum.Enum):
@@ -29,6 +31,42 @@ class Recovery(enum.Enum):
     DOWN = enum.auto()
     RECALLED = enum.auto()
     PROMISED = enum.auto()
+
+
+@dataclass(slots=True)
+class Lot:
+    """Packets that ran before an export with these stamps. A controller's write has `on_outcome` instead."""
+
+    stamps: dict[str, Stamp]
+    pieces: list[Batch]
+    on_outcome: Callable[[bool], None] | None = None
+    ticks: int = 0
+
+
+@dataclass(eq=False, slots=True)
+class Gate:
+    """Where the packets of an owner's `runs` wait for its standby. See `receipts.py`.
+
+    Packets with stamps up to `left_without_receipt` may have left while it was open, or in an earlier
+    generation.
+    """
+
+    runs: list["Vertex"]
+    registers: tuple[str, ...]
+    left_without_receipt: dict[str, Stamp]
+    receipts: dict[str, Stamp] = field(default_factory=dict)
+    unstamped: list[Batch] = field(default_factory=list)
+    lots: deque[Lot] = field(default_factory=deque)
+    is_open: bool = False
+    is_overdue: bool = False
+
+    @property
+    def has_begun(self) -> bool:
+        return self.runs[0].generation.confirmed.issuperset(self.registers)
+
+    def is_ahead(self, register_id: str) -> bool:
+        """Whether the standby may lack the writes of a packet that has left."""
+        return self.is_open or self.receipts.get(register_id, (0, 0)) < self.left_without_receipt[register_id]
 
 
 class Vertex:
@@ -50,6 +88,8 @@ class Vertex:
         "deferred_from_s",
         "entered_in",
         "entry",
+        "gate",
+        "gated_packets",
         "generation",
         "gives_way",
         "has_refused",
@@ -63,6 +103,7 @@ class Vertex:
         "sources",
         "tag",
         "vni",
+        "was_broken",
         "whole",
     )
 
@@ -73,6 +114,8 @@ class Vertex:
         self.tag = tag
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
+        self.gate: Gate | None = None
+        self.gated_packets = 0
         self.holding = False
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
@@ -81,7 +124,7 @@ class Vertex:
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.break_before: int | None = None
         self.break_after: int | None = None
-        self.whole = False
+        self.whole = self.was_broken = False
         self.closed = False
         self.has_refused = self.has_softened = False
         # The VNI by which its packets came, if it is an `Ingress`, or resumes what one has buffered.
@@ -250,6 +293,7 @@ class Generation:
     `resumed` has the switches that are known to have sent their buffered packets on.
     `ahead` has the stamps that owners have flooded, `announced` those that this node has flooded since its
     routes last changed, and `behind` the registers of which it is the standby and lacks that stamp.
+    `gates` are by register, and `senders_of_writes` has the entries of their routes by their next hop.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -285,6 +329,23 @@ class Generation:
         self.announced: dict[str, tuple[Stamp, ...]] = {}
         self.behind: frozenset[str] = frozenset()
         self.buffered: set[tuple[int, int]] = set()
+        watched = [vertex for vertex in self.vertices if vertex.entry.watched]
+        self.senders_of_writes = {hop: vertex for vertex in watched for hop in vertex.hops()}
+        self.gates: dict[str, Gate] = {}
+        self._add_gates(watched)
+
+    def _add_gates(self, watched: list[Vertex]) -> None:
+        """Gives one to each segment that this node owns, and of which a tenant's register has a standby."""
+        exported: set[str] = set()
+        for vertex in watched:
+            if isinstance(action := vertex.entry.action, Export) and not action.hand_over:
+                exported.update(register.id for register in vertex.registers if not is_added(register.name))
+        for run in (vertex for vertex in self.vertices if exported and vertex.is_owner):
+            if registers := tuple(register.id for register in run.registers if register.id in exported):
+                new = Gate([], registers, dict.fromkeys(registers, (2 * self.number, 0)))
+                run.gate = self.gates.get(registers[0], new)
+                run.gate.runs.append(run)
+                self.gates.update(dict.fromkeys(registers, run.gate))
 
     @property
     def phase(self) -> Phase:

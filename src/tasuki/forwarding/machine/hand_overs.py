@@ -90,6 +90,8 @@ class HandOvers:
         if isinstance(vertex.entry.action, Forward):
             self._send_stamps(vertex, repeated)
         elif vertex in generation.streams_to_repeat():
+            if vertex in generation.broken_standby_streams:
+                self._closing.receipts.due[vertex] = None  # The last may have been lost in the break.
             stamps = zip(vertex.registers, repeated.stamps, strict=False)
             if any(self._registers.stamp(register.id) < stamp for register, stamp in stamps):
                 vertex.attempt = max(vertex.attempt, repeated.attempt)

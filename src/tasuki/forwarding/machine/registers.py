@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol, cast
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.messages import STAMP_STEP, Order, Stamp, Writes
+from tasuki.forwarding.messages import Order, Stamp, Writes
 from tasuki.forwarding.pages import Page
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 
@@ -61,21 +61,6 @@ class Update(NamedTuple):
     orders: tuple[Order, ...] = ()
 
 
-class StandbyRoute(NamedTuple):
-    """Where an owner's next writes go. Its standby has been sent all up to `stamp`."""
-
-    neighbour: str
-    tag: int
-    generation: int
-    register: str
-    stamp: Stamp
-    cells: Cells
-
-
-def _next_step(stamp: Stamp) -> int:
-    return (stamp[1] // STAMP_STEP + 1) * STAMP_STEP
-
-
 class _Array:
     def __init__(self, register: Register, cells: Cells) -> None:
         self.register = register
@@ -100,7 +85,7 @@ class _Array:
                 del self.orders[oldest]
 
     def open_users(self, kinds: type | tuple[type, ...], newest: int) -> bool:
-        users = (user for user in self.users if user.is_open and not user.is_deposed)
+        users = (user for user in self.users if user.is_open and (user.gated_packets or not user.is_deposed))
         return any(
             user.generation.number <= newest and isinstance(user.entry.action, kinds) for user in users
         )
@@ -164,10 +149,14 @@ class Registers:
         array = self._arrays.get(register_id)
         return array.stamp if array else UNUSED
 
+    def users_of(self, register_id: str) -> list[Vertex]:
+        return self._arrays[register_id].users
+
     def user_of(self, register_id: str, generation: int) -> Vertex | None:
         """A `Run` of this generation that would run a packet on these cells now, if there is one."""
         for user in self._arrays[register_id].users if register_id in self._arrays else ():
-            is_waiting = user.holding and user.deferred_from_s is None
+            is_late = user.deferred_from_s is not None or (user.gate and user.gate.is_overdue)
+            is_waiting = user.holding and not is_late
             is_running = user.is_open and not (is_waiting or user.is_deposed or user.buffers_unrun)
             if is_running and user.generation.number == generation and isinstance(user.entry.action, Run):
                 return user
@@ -283,7 +272,7 @@ class Registers:
             if array.register.id in generation.confirmed:
                 continue  # Another `Run` of the same segment has begun already.
             generation.confirmed.add(array.register.id)
-            array.stamp = max(array.stamp, (2 * generation.number, _next_step(array.stamp)))
+            array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + 1))
             if (name := array.register.name).startswith(BUCKETS_PREFIX):
                 # This version may have given a direct meter's rows other cells.
                 cast(_Buckets, array.cells).move_to(cast(_Metering, run.runner).bucket_cells(name))
@@ -311,20 +300,13 @@ class Registers:
             new = (orders[array.register.id],) if array.register.id in orders else ()
             array.remember(new)
             if epoch > array.stamp[0] or ((changes or new) and epoch == array.stamp[0]):
-                array.stamp = (epoch, _next_step(array.stamp))
+                array.stamp = (epoch, array.stamp[1] + 1)
                 yield from array.updates(changes, new, replace=False)
 
-    def standby_routes(self) -> Iterator[StandbyRoute]:
-        """Yields one for each of the tenants' registers that this node owns, and can still export."""
-        for array in self._arrays.values():
-            for export in array.followers:
-                generation, action = export.generation, export.entry.action
-                is_owner = array.stamp[0] == 2 * generation.number and not is_added(array.register.name)
-                is_to_standby = isinstance(action, Export) and not action.hand_over and not export.is_broken
-                if is_owner and is_to_standby and export.is_open and (hop := export.hop_for_writes):
-                    tag, name = generation.routes.first_tags[hop.node] + hop.entry, array.register.id
-                    yield StandbyRoute(hop.node, tag, generation.number, name, array.stamp, array.cells)
-                    break
+    def exports_in_use(self, register_id: str, generation: Generation) -> list[Vertex]:
+        """Lists the routes by which an owner sends its standby the cells, broken or not."""
+        array = self._arrays[register_id]
+        return [export for export in array.exports_to_standby(generation) if export in array.followers]
 
     def choose_routes(self, export: Vertex) -> Iterator[Update]:
         """Has the witness carry an owner's cells if it alone can. It goes on with that until it closes."""
@@ -368,7 +350,7 @@ class Registers:
     def has_all_before(self, register_id: str, stamp: Stamp) -> bool:
         """Whether this node has the cells to which an owner's changes with this stamp were made."""
         epoch, writes = stamp
-        return self.stamp(register_id) >= (epoch, (writes - 1) // STAMP_STEP * STAMP_STEP)
+        return self.stamp(register_id) >= (epoch, writes - 1)
 
     def apply(self, writes: Writes) -> list[Update]:
         """Takes imported writes if they are newer, and passes them on."""

@@ -14,7 +14,8 @@ run buffers its packets, until a route returns or a leader lays new ones.
 **An owner that goes on alone says so.** It floods `Ahead` with a stamp that its standby may lack, and whoever
 has heard that repeats it ahead of any `Rebind`. So a standby that returns learns of it before any packet from
 such a neighbour. It runs none until it has that stamp, and the only way to get it is a whole copy from the
-owner, behind which all later changes follow.
+owner, behind which all later changes follow. An owner that stops, and has had a receipt for every packet that
+it has let out, says nothing. See `receipts.py`.
 """
 
 from collections.abc import Iterable
@@ -58,7 +59,7 @@ class Standbys:
         """Takes in how many relays lie between an entry and the next break. With None there is no break."""
         if relays == vertex.break_after:
             return
-        vertex.break_after, action = relays, vertex.entry.action
+        vertex.break_after, vertex.was_broken, action = relays, True, vertex.entry.action
         self._tell_source(vertex)
         if isinstance(action, Export) and not action.hand_over:
             self._follow_routes(vertex)
@@ -109,6 +110,8 @@ class Standbys:
         self._closing.examine(self._registers.sharing(export))
         for register in export.registers:
             export.generation.announced.pop(register.id, None)
+            if gate := export.generation.gates.get(register.id):
+                self._closing.review_gate(gate)
         self.announce(export.generation)
 
     def announce(self, generation: Generation) -> None:
@@ -118,7 +121,11 @@ class Standbys:
         """
         for register_id in () if generation.superseded else self._registers.cut_off_from_standby(generation):
             stamp, earlier = self._registers.stamp(register_id), generation.announced.get(register_id, ())
-            if len(earlier) < 2 and stamp not in earlier:
+            if (
+                len(earlier) < 2
+                and stamp not in earlier
+                and generation.gates[register_id].is_ahead(register_id)
+            ):
                 generation.announced[register_id] = (*earlier, stamp)
                 self.hear_ahead(generation, Ahead(generation.number, register_id, stamp))
 

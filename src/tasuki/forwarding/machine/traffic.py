@@ -3,7 +3,7 @@
 import math
 from array import array
 from collections import Counter, defaultdict, deque
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
@@ -11,7 +11,7 @@ from tasuki.forwarding.cpu_port import Origin, PacketsIn, fit_packet_outs
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, has_room
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
 from tasuki.forwarding.machine.strays import Strays
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Stuck
@@ -19,6 +19,7 @@ from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
+    GATE_OUTLET,
     GROWN_OUTLET,
     LARGEST_PACKET_BYTES,
     LARGEST_PIECE_BYTES,
@@ -116,7 +117,7 @@ class Grown:
 
 
 class Traffic:
-    def __init__(self, node: str, loop: Loop) -> None:
+    def __init__(self, node: str, loop: Loop, spare_bytes: Callable[[str], float]) -> None:
         self._node = node
         self.loop = loop
         self.links: dict[str, int] = {}
@@ -147,6 +148,8 @@ class Traffic:
         self.deferring: dict[Vertex, float] = {}
         self._run_s = 0.0
         self._samplers: dict[str, Sampler] = {}
+        self.busy_gates: dict[Gate, None] = {}
+        self._spare_bytes = spare_bytes
 
     @property
     def node(self) -> str:
@@ -528,6 +531,9 @@ class Traffic:
             if outlet == DEFERRED_OUTLET:
                 self._defer(Batch(records, origins))
                 continue
+            if outlet == GATE_OUTLET:
+                self._reach_gate(Batch(records, origins))
+                continue
             if outlet == _NO_ROUTE:
                 self._reroute(self._pieces(Batch(records, origins)))
                 continue
@@ -638,6 +644,39 @@ class Traffic:
                 self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], fitting.packets)
                 self._send_packets(neighbour, fitting)
 
+    def _reach_gate(self, batch: Batch) -> None:
+        for piece in self._pieces(batch, LARGEST_PIECE_BYTES):
+            if (vertex := self.vertices.get(piece.place[0])) and vertex.gate:
+                vertex.gate.unstamped.append(piece)
+                self.busy_gates[vertex.gate] = None
+                vertex.gated_packets += piece.packets
+                self._note_held(vertex, len(piece.records))
+
+    def leave_gate(self, pieces: Iterable[Batch], *, is_safe: bool) -> None:
+        """Sends on packets that have waited for a receipt, or else drops them."""
+        for piece in pieces:
+            tag, group = piece.place
+            vertex = self.vertices[tag]
+            vertex.gated_packets -= piece.packets
+            self._note_held(vertex, -len(piece.records))
+            if not is_safe:
+                self._count_out(tag, "switch_failure", piece.packets)
+            elif (kept := self._without_excess(vertex, group, piece)).packets:
+                self._resend(vertex, group, [kept] if vertex.next_hop(group) else self._pieces(kept))
+
+    def _without_excess(self, vertex: Vertex, group: int, piece: Batch) -> Batch:
+        """Does what the datapath would have done, had the packets gone straight to their link."""
+        if (hop := vertex.next_hop(group)) is None:
+            return piece
+        outbox = self.waiting.get(hop.node)
+        room_bytes = self._spare_bytes(hop.node) - (outbox.packet_bytes if outbox else 0)
+        if room_bytes >= len(piece.records):
+            return piece
+        kept = Batch(*self.loop.shed_excess(*piece, room_bytes))
+        if kept.packets < piece.packets:
+            self._count_out(vertex.tag, "over_demand", piece.packets - kept.packets)
+        return kept
+
     def _delivery(self, outlet: int, records: bytes, packets: int) -> Delivery | PacketsIn:
         if (port := self.deliveries[outlet]).is_cpu:
             routes = self.vertices[outlet - _HOSTS].generation.routes
@@ -713,6 +752,11 @@ class Traffic:
                 exits[group] = Exit(_NO_ROUTE, vertex.tag)
             else:
                 exits[group] = self._exit(vertex, group)
+        if vertex.gate and not vertex.gate.is_open:
+            return {
+                group: exit_ and Exit(GATE_OUTLET, vertex.tag, exit_.most_bytes, backup=exit_)
+                for group, exit_ in exits.items()
+            }
         return exits
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:

@@ -26,7 +26,7 @@ void read_clock(Datapath *self) {
 void upcall(Datapath *self, u32 kind, u32 subject, Frame body) {
     append(&self->upcalls, &(UpcallHeader){kind, subject, body.length}, sizeof(UpcallHeader));
     append(&self->upcalls, body.bytes, body.length);
-    bool can_wait = kind == SHED || kind == UNREACHABLE || kind == EARLY_WRITES;
+    bool can_wait = kind == SHED || kind == UNREACHABLE;
     self->wants_python |= !can_wait || self->upcalls.used > MOST_QUIET_UPCALL_BYTES;
 }
 
@@ -60,6 +60,17 @@ static void serve_event(Datapath *self, struct epoll_event event) {
         serve_link(self, find_link(self, index), event.events);
 }
 
+static bool may_wait(Outlet *outlet) {
+    return outlet->number == GATE_OUTLET || (outlet->number == MAY_GROW_OUTLET && outlet->records.used <= COPIED_BYTES);
+}
+
+static bool has_gated_packets(Loop *loop) {
+    for (size_t place = 0; place < loop->outlet_count; place++)
+        if (loop->outlets[place].number == GATE_OUTLET)
+            return true;
+    return false;
+}
+
 static void empty_outlets(Datapath *self) {
     Loop *loop = self->loop;
     loop_fail_over(loop, self->dead_links);
@@ -68,7 +79,7 @@ static void empty_outlets(Datapath *self) {
         Link *link = find_link(self, outlet->number);
         if (link ? send_packets(self, link, outlet) : deliver(self, outlet))
             loop_clear_outlet(loop, outlet);
-        else if (!link && (outlet->number != MAY_GROW_OUTLET || outlet->records.used > COPIED_BYTES))
+        else if (!link && !may_wait(outlet))
             self->wants_python = true;
     }
 }
@@ -89,7 +100,6 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     if (self->loop->outlet_count)
         self->busy_at = self->now;
     read_clock(self); /* Segments take time, and a neighbour is trusted only if it was heard lately. */
-    send_early_writes(self);
     empty_outlets(self);
 }
 
@@ -132,7 +142,8 @@ static bool try_lock(Datapath *self) {
 static void give_lock(Datapath *self) {
     set_timer(self);
     note_runs(self);
-    bool rings = !self->rang && (self->wants_python || self->activity & self->wake_on);
+    unsigned activity = self->activity | (has_gated_packets(self->loop) ? GATED : 0);
+    bool rings = !self->rang && (self->wants_python || activity & self->wake_on);
     self->rang |= rings;
     pthread_mutex_unlock(&self->lock);
     if (rings)
@@ -219,7 +230,6 @@ static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
 static PyObject *unlock(Datapath *self, PyObject *arguments) {
     if (!loop_is_ours(self->loop) || !PyArg_ParseTuple(arguments, "I", &self->wake_on))
         return NULL;
-    send_early_writes(self);
     self->loop->in_thread = true;
     give_lock(self);
     Py_RETURN_NONE;
@@ -250,10 +260,8 @@ static void datapath_dealloc(Datapath *self) {
     Py_XDECREF(stop(self, NULL));
     FOR_EACH(Link, link, self->links)
         close_session(self, link);
-    while (self->exports.used)
-        remove_export(self, (Export *)self->exports.bytes);
     Buffer *buffers[] = {&self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
-                         &self->deliveries, &self->exports, &self->dead_links};
+                         &self->deliveries, &self->dead_links};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++)
         release(buffers[i]);
     free(self->slots);
@@ -378,29 +386,6 @@ static PyObject *probe_link(Datapath *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-/* What Python sees: exports */
-
-static PyObject *begin_export(Datapath *self, PyObject *arguments) {
-    Export wanted = {0};
-    Frame subject;
-    PARSE("KLHy#y*w*I", &wanted.key, &wanted.link, &wanted.tag, &subject.bytes, &subject.length, &wanted.values,
-          &wanted.marks, &wanted.value_bytes);
-    if (!add_export(self, wanted, subject))
-        return PyErr_Format(PyExc_ValueError, "these are not a register's marks");
-    Py_RETURN_NONE;
-}
-
-static PyObject *end_export(Datapath *self, PyObject *arguments) {
-    u64 key;
-    PARSE("K", &key);
-    FOR_EACH(Export, export, self->exports)
-        if (export->key == key) {
-            remove_export(self, export);
-            break;
-        }
-    Py_RETURN_NONE;
-}
-
 /* What Python sees: hosts */
 
 static PyObject *set_intake(Datapath *self, PyObject *arguments) {
@@ -516,8 +501,6 @@ PyTypeObject DatapathType = {
         METHOD("allowance", allowance, METH_VARARGS),
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
-        METHOD("add_export", begin_export, METH_VARARGS),
-        METHOD("remove_export", end_export, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),
         METHOD("stop_intake", stop_intake, METH_VARARGS),
         METHOD("empty_intake", empty_intake, METH_VARARGS),

@@ -3,7 +3,6 @@
  *
  *   datapath.c   the thread, its lock, and what Python sees
  *   links.c      sessions with neighbours: frames, liveness and capacity
- *   exports.c    register writes that go ahead of their packets
  *   hosts.c      datagrams from and to hosts: batching and policing
  *
  * Every function is called with the lock held, by either thread, and none needs the GIL.
@@ -17,8 +16,8 @@
 /* The kinds of upcall. The first two are also bits of `activity`. */
 enum {
     MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, WRITES,
-    EARLY_WRITES,
 };
+enum { GATED = 4 }; /* One more bit of `wake_on`. */
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
@@ -67,17 +66,6 @@ typedef struct {
 } Delivery;
 
 typedef struct {
-    u64 key, writes; /* `writes` is how many its packets had made when it last looked. */
-    i64 link;
-    u16 tag, number;
-    u32 value_bytes;
-    size_t stride, size;
-    Buffer subject;
-    Py_buffer values, marks;
-    Bucket scanning;
-} Export;
-
-typedef struct {
     PyObject_HEAD
     Loop *loop;
     pthread_t thread;
@@ -88,7 +76,7 @@ typedef struct {
     double fence_s, now, busy_at, timer_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
-    Buffer links, intakes, policers, deliveries, exports; /* arrays of those structures */
+    Buffer links, intakes, policers, deliveries; /* arrays of those structures */
     Buffer dead_links; /* the numbers of those that Python has yet to hear of */
     Policer *last_policer;
     double wall_clock_ahead_s; /* of `now`, when hosts were last read */
@@ -121,13 +109,6 @@ bool send_packets(Datapath *, Link *, Outlet *);
 Queue queue_between(void *datapath, i64 in_link, i64 out_link);
 double usable_credit(Datapath *, Link *);
 void probe(Datapath *, Link *);
-bool is_clear(Link *);
-bool write_early(Datapath *, Link *, Frame body);
-
-/* exports.c */
-bool add_export(Datapath *, Export wanted, Frame subject);
-void remove_export(Datapath *, Export *);
-void send_early_writes(Datapath *);
 
 /* hosts.c */
 size_t read_hosts(Datapath *, int socket, size_t enough);

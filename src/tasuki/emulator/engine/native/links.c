@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 
 /* As in tasuki.emulator.datapath.frames. */
-enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME, EARLY_WRITES_FRAME };
+enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME };
 enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, TAG_BYTES = 2 };
 enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20 };
 enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
@@ -203,22 +203,8 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
 }
 
 /* Says whether a frame would go at once, and overtake nothing. */
-bool is_clear(Link *link) {
+static bool is_clear(Link *link) {
     return link && link->socket >= 0 && !link->queued && !link->unsent.used;
-}
-
-/* As for excess, that is the credit beyond the link's reserve. */
-static bool can_spare(Datapath *self, Link *link, size_t size_bytes) {
-    usable_credit(self, link);
-    return link->credit.level - Py_MAX(link->reserve_bytes, 0) - link->queued_bytes >= size_bytes;
-}
-
-/* Says whether the link could spare the credit. */
-bool write_early(Datapath *self, Link *link, Frame body) {
-    if (!can_spare(self, link, body.length))
-        return false;
-    link->credit.level -= body.length;
-    return write_frame(self, link, EARLY_WRITES_FRAME, body);
 }
 
 /* Reading */
@@ -230,7 +216,7 @@ static const Exit *next_hop_of_writes(Datapath *self, Link *link, Frame body) {
 }
 
 /* Passes register writes along their route, unless they lack credit, or might overtake any that Python holds. */
-static bool relay_writes(Datapath *self, Link *link, u8 kind, Frame body) {
+static bool relay_writes(Datapath *self, Link *link, Frame body) {
     const Exit *exit = next_hop_of_writes(self, link, body);
     Link *next = exit ? find_link(self, exit->outlet) : NULL;
     if (link->blocked || self->wants_python || !is_clear(next))
@@ -238,19 +224,9 @@ static bool relay_writes(Datapath *self, Link *link, u8 kind, Frame body) {
     usable_credit(self, next);
     if (next->credit.level < body.length)
         return false;
-    u8 head[] = {kind, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
+    u8 head[] = {WRITES_FRAME, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
     next->credit.level -= body.length;
     return write_link(self, next, (Frame){head, sizeof head}, from(body, TAG_BYTES));
-}
-
-/* Those that end here need not wake Python. Those that their next link cannot spare the credit for are left out. */
-static void take_early_writes(Datapath *self, Link *link, Frame body) {
-    const Exit *exit = next_hop_of_writes(self, link, body);
-    Link *next = exit ? find_link(self, exit->outlet) : NULL;
-    if (next && (!can_spare(self, next, body.length) || relay_writes(self, link, EARLY_WRITES_FRAME, body)))
-        return;
-    tell(self, link, EARLY_WRITES, body);
-    self->wants_python |= next != NULL;
 }
 
 static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
@@ -264,10 +240,8 @@ static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     } else if (kind == MESSAGE_FRAME) {
         tell(self, link, MESSAGE, body);
         link->blocked = true;
-    } else if (kind == WRITES_FRAME && !relay_writes(self, link, kind, body))
+    } else if (kind == WRITES_FRAME && !relay_writes(self, link, body))
         tell(self, link, WRITES, body);
-    else if (kind == EARLY_WRITES_FRAME)
-        take_early_writes(self, link, body);
 }
 
 /* Links pass one buffer round, so that it stays in the cache. Only one with something unread keeps it. */
@@ -287,7 +261,7 @@ static void take_frames(Datapath *self, Link *link) {
         u8 kind = rest.bytes[0];
         u32 length;
         memcpy(&length, rest.bytes + 1, sizeof length);
-        if (kind > EARLY_WRITES_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
+        if (kind > WRITES_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
             end_session(self, link);
             return;
         }

@@ -307,7 +307,7 @@ static void show_queues(Loop *self, Rule *rule, i64 link) {
     Region queues = rule->machine->queues;
     for (size_t i = rule->exit_count; i--;) { /* A group's first exit comes before its backups, and must win. */
         Exit *exit = &rule->exits[i];
-        if ((u64)exit->group < queues.length / sizeof(Queue))
+        if ((u64)exit->group < queues.length / sizeof(Queue) && exit->outlet != GATE_OUTLET)
             ((Queue *)queues.bytes)[exit->group] = self->queue_between(self->datapath, link, exit->outlet);
     }
 }

@@ -8,6 +8,7 @@ enum {
     EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
 enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
+enum { GATE_OUTLET = SAMPLES_OUTLET + 5 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
 /* ../loop.py packs these as 64-bit words, each group's backups behind its first exit. `place` is where the

@@ -228,6 +228,7 @@ static PyModuleDef definition = {
         {"note_progress", note_progress, METH_NOARGS, NULL},
         {"divide_batch", divide_batch, METH_VARARGS, NULL},
         {"readdress_batch", readdress_batch, METH_VARARGS, NULL},
+        {"shed_excess_of_batch", shed_excess_of_batch, METH_VARARGS, NULL},
         {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
         {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
         {"sift_packets", sift_packets, METH_VARARGS, NULL},

@@ -1,4 +1,4 @@
-/* Work on batches that wait outside the loop. The twins are `divide` and `readdress` of PacketLoop. */
+/* Work on batches that wait outside the loop. The twins are `divide`, `readdress` and `shed_excess` of PacketLoop. */
 #include "records.h"
 
 enum { REMEMBERED_PLACES = 1 << 10 };
@@ -104,4 +104,23 @@ PyObject *readdress_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
         append(&words, &origin, sizeof origin);
     }
     return batch_of(&fitting, &words);
+}
+
+PyObject *shed_excess_of_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Frame records, origins, packet;
+    double room_bytes;
+    if (!PyArg_ParseTuple(arguments, "y#y#d", &records.bytes, &records.length, &origins.bytes, &origins.length,
+                          &room_bytes))
+        return NULL;
+    u16 tag;
+    for (Frame rest = records; next_record(&rest, &tag, &packet);)
+        room_bytes -= tag & EXCESS ? 0 : RECORD_HEADER_BYTES + packet.length;
+    Buffer kept = {0}, words = {0};
+    for (u64 origin; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);) {
+        if (tag & EXCESS && (room_bytes -= RECORD_HEADER_BYTES + packet.length) < 0)
+            continue;
+        append_record(&kept, tag, packet);
+        append(&words, &origin, sizeof origin);
+    }
+    return batch_of(&kept, &words);
 }

@@ -117,6 +117,7 @@ PyObject *send_datagrams(PyObject *module, PyObject *arguments);
 /* pieces.c */
 PyObject *divide_batch(PyObject *module, PyObject *arguments);
 PyObject *readdress_batch(PyObject *module, PyObject *arguments);
+PyObject *shed_excess_of_batch(PyObject *module, PyObject *arguments);
 
 /* traffic.c */
 PyObject *make_packets(PyObject *module, PyObject *arguments);

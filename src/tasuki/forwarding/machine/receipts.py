@@ -1,0 +1,199 @@
+"""Keeps the packets that an owner has run until its standby has their writes.
+
+An owner that is cut off, or that wakes from a freeze, runs packets for a while before it learns that its
+standby has taken over. If those left, later packets would miss their writes. So they wait at a *gate*. The
+standby answers each export with a `Receipt`, back along its route, and that lets out the packets which ran
+before it. So whoever takes over has the writes of every packet that has left.
+
+The gate is open while the owner may go on alone (see `standbys.py`), and it has then said that it is `Ahead`.
+Packets whose writes another holder has overtaken are dropped, as if they had been on the link that died.
+Those are few, since an owner whose receipts are overdue runs no more, and holds its packets unrun.
+"""
+
+import enum
+from collections.abc import Callable, Iterator
+
+from tasuki.forwarding.entries import Hop, Import
+from tasuki.forwarding.machine.generation import Gate, Generation, Lot, Vertex
+from tasuki.forwarding.machine.registers import UNUSED, Registers
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Receipt, Stamp
+
+# With the time to the first export, that is well within the second in which a failure may cost packets.
+OVERDUE_TICKS = 6
+
+
+class _Outlook(enum.IntEnum):
+    """What can become of a gate's packets. Of its registers' outlooks, the highest counts."""
+
+    ALONE = enum.auto()
+    IN_TOUCH = enum.auto()
+    CUT_OFF = enum.auto()
+    OVERTAKEN = enum.auto()
+
+
+class Receipts:
+    """`stirred` has the gates whose entries are to be examined, and `due` each `Import` that owes one."""
+
+    def __init__(self, traffic: Traffic, registers: Registers) -> None:
+        self.stirred: dict[Gate, None] = {}
+        self.due: dict[Vertex, None] = {}
+        self._traffic = traffic
+        self._registers = registers
+
+    # The standby, and the relays
+
+    def send_due(self) -> None:
+        imports, self.due = self.due, {}
+        for vertex in imports:
+            stamps = tuple(self._registers.stamp(register.id) for register in vertex.registers)
+            self._send_back(vertex, stamps)
+
+    def _send_back(self, vertex: Vertex, stamps: tuple[Stamp, ...]) -> None:
+        """Like a `Repeat`, it needs no open edge."""
+        for source in vertex.entry.sources:
+            self._traffic.send(source, Receipt(vertex.generation.number, vertex.index, stamps))
+
+    def receive(self, neighbour: str, generation: Generation, receipt: Receipt) -> None:
+        vertex = generation.senders_of_writes.get(Hop(neighbour, receipt.entry))
+        if vertex is None:
+            return
+        self._send_back(vertex, receipt.stamps)
+        for register, stamp in zip(vertex.registers, receipt.stamps, strict=False):
+            if gate := generation.gates.get(register.id):
+                gate.receipts[register.id] = max(gate.receipts.get(register.id, UNUSED), stamp)
+        for gate in dict.fromkeys(generation.gates.get(register.id) for register in vertex.registers):
+            if gate:
+                self.let_out(gate)
+
+    # The owner
+
+    @property
+    def needs_export(self) -> bool:
+        """Whether packets wait for an export, and their gate for no receipt. A slow route gets fewer."""
+        return any(gate.unstamped and not gate.lots for gate in self._traffic.busy_gates)
+
+    def stamp(self) -> None:
+        """To be called once all that packets have written is stamped and exported."""
+        for gate in [gate for gate in self._traffic.busy_gates if gate.unstamped]:
+            gate.lots.append(Lot(self._stamps(gate), gate.unstamped))
+            gate.unstamped = []
+            self.let_out(gate)
+
+    def follow(self, gate: Gate, on_outcome: Callable[[bool], None]) -> None:
+        """Says in time whether the present cells are as safe as those of a packet that has left."""
+        if gate.is_open:
+            on_outcome(True)
+            return
+        gate.lots.append(Lot(self._stamps(gate), [], on_outcome))
+        self._traffic.busy_gates[gate] = None
+        self.let_out(gate)
+
+    def tick(self) -> None:
+        for gate in self._traffic.busy_gates:
+            for lot in gate.lots:
+                lot.ticks += 1
+            self._note_lateness(gate, self._outlook(gate))
+
+    @property
+    def needs_tick(self) -> bool:
+        return any(gate.unstamped or gate.lots[0].ticks < OVERDUE_TICKS for gate in self._traffic.busy_gates)
+
+    def review(self, gate: Gate) -> None:
+        """Opens or shuts a gate, as its routes are now. All that the loop has done must be accounted for."""
+        if self.is_out_of_date(gate):
+            gate.is_open = not gate.is_open
+            gate.left_without_receipt = self._stamps(gate)
+            for run in gate.runs:
+                if run.is_open:
+                    self._traffic.open(run)
+
+    def is_out_of_date(self, gate: Gate) -> bool:
+        return gate.has_begun and gate.is_open != (self._outlook(gate) is _Outlook.ALONE)
+
+    def let_out(self, gate: Gate) -> None:
+        """Sends on, or drops, the packets whose fate is known."""
+        if not gate.lots:
+            return
+        outlook = self._outlook(gate)
+        while gate.lots:
+            stamps = gate.lots[0].stamps
+            is_safe = gate.is_open or all(_covers(gate, each, stamps[each]) for each in gate.registers)
+            if not is_safe and outlook is not _Outlook.OVERTAKEN:
+                break
+            self._end(gate.lots.popleft(), is_safe=is_safe)
+            if any(_has_finished(run) for run in gate.runs):
+                self.stirred[gate] = None
+        self._note_lateness(gate, outlook)
+        if not (gate.lots or gate.unstamped):
+            del self._traffic.busy_gates[gate]
+
+    def forget(self, generation: Generation) -> None:
+        """Gives up what waits in a generation that is being removed."""
+        self.due = {vertex: None for vertex in self.due if vertex.generation is not generation}
+        for gate in generation.gates.values():
+            self._traffic.busy_gates.pop(gate, None)
+            self.stirred.pop(gate, None)
+            while gate.lots:
+                self._end(gate.lots.popleft(), is_safe=False)
+        generation.gates.clear()
+
+    def _end(self, lot: Lot, *, is_safe: bool) -> None:
+        self._traffic.leave_gate(lot.pieces, is_safe=is_safe)
+        if lot.on_outcome:
+            lot.on_outcome(is_safe)
+
+    def _note_lateness(self, gate: Gate, outlook: _Outlook) -> None:
+        """An owner that is cut off has its own way to wait, of which the leader hears."""
+        is_late = bool(gate.lots) and gate.lots[0].ticks >= OVERDUE_TICKS
+        if gate.is_overdue != (is_late and outlook is _Outlook.IN_TOUCH):
+            gate.is_overdue = not gate.is_overdue
+            self.stirred[gate] = None
+
+    def _stamps(self, gate: Gate) -> dict[str, Stamp]:
+        return {register_id: self._registers.stamp(register_id) for register_id in gate.registers}
+
+    def _outlook(self, gate: Gate) -> _Outlook:
+        return max(self._outlooks(gate))
+
+    def _outlooks(self, gate: Gate) -> Iterator[_Outlook]:
+        run = gate.runs[0]
+        generation, is_ending = run.generation, run.is_deposed or run.generation.superseded
+        for register_id in gate.registers:
+            newest = max(self._registers.stamp(register_id), gate.receipts.get(register_id, UNUSED))
+            exports = self._registers.exports_in_use(register_id, generation)
+            if newest[0] > 2 * generation.number:
+                yield _Outlook.OVERTAKEN
+            # A standby follows a route that has come back only while the owner is to go on.
+            elif any(not (export.was_broken if is_ending else export.is_broken) for export in exports):
+                yield _Outlook.IN_TOUCH
+            elif run.is_deposed:
+                yield _Outlook.OVERTAKEN
+            elif not self._registers.may_have_a_rival(run):
+                yield _Outlook.ALONE
+            elif not is_ending:
+                yield _Outlook.CUT_OFF
+            else:
+                yield _Outlook.ALONE if self._stays_the_owner(register_id, generation) else _Outlook.OVERTAKEN
+
+    def _stays_the_owner(self, register_id: str, generation: Generation) -> bool:
+        """Whether later generations go on with this node's cells, and give it no others."""
+        later = [
+            user
+            for user in self._registers.users_of(register_id)
+            if user.generation.awake and user.generation.number > generation.number
+        ]
+        return any(user.is_owner for user in later) and not any(
+            isinstance(user.entry.action, Import) for user in later
+        )
+
+
+def _has_finished(run: Vertex) -> bool:
+    """Whether the last packet that an entry will run has left it."""
+    return run.is_open and not run.gated_packets and (run.is_deposed or not run.has_input)
+
+
+def _covers(gate: Gate, register_id: str, stamp: Stamp) -> bool:
+    """Whether the standby has said that it has the cells with this stamp, or the owner's later ones."""
+    receipt = gate.receipts.get(register_id, UNUSED)
+    return receipt >= stamp and receipt[0] == 2 * gate.runs[0].generation.number
