@@ -268,6 +268,29 @@ def test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_al
     assert scene.counts_are_exact()
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("has_taken_over", [False, True])
+def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_taken_over, seed, monkeypatch):
+    scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
+    send(scene, 10)
+    if has_taken_over:
+        fence(scene, "b")
+        send(scene, 10)
+        wake(scene, "b")
+    scene.prepare(second)
+    cells, copies = scene.nodes["b"].cells(COUNT.id), []
+    snapshot = cells.snapshot
+    monkeypatch.setattr(cells, "snapshot", lambda: copies.append(1) or snapshot())
+    scene.traffic(0 if has_taken_over else 5)
+    scene.flip(second)
+    scene.run(scene.rng, steps=1000 * has_taken_over)
+    send(scene, 10)
+    assert len(copies) == has_taken_over
+    assert scene.progress(2)["d"].confirmed == {COUNT.id}
+    assert scene.nodes["d"].cells(COUNT.id).values == cells.values
+    assert len(scene.delivered) == scene.sent
+
+
 def test_a_whole_copy_brings_the_names_of_the_orders_that_are_in_it():
     scene, order = Scene(stateful(1, "b")), ("the request", 0.0)
     fence(scene, "d")

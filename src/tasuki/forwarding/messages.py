@@ -123,7 +123,8 @@ class Writes(_Message, frozen=True):
     """Absolute values of some cells. With `replace`, all the others are zero.
 
     Like a packet, it names its entry by tag, so that a node on the way need only swap that. `orders` are
-    the recent ones that are in these cells.
+    the recent ones that are in these cells. An owner that begins sends none, but the stamp that it has had
+    them `since`. A standby with that stamp has them already.
     """
 
     tag: int
@@ -133,6 +134,7 @@ class Writes(_Message, frozen=True):
     cells: bytes
     replace: bool
     orders: tuple[Order, ...] = ()
+    since: Stamp | None = None
 
 
 class Ping(_Message, frozen=True):

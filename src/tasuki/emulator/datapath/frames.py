@@ -22,7 +22,9 @@ _LARGEST_FRAME_BYTES = 1 << 28
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
-_writes_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp, bytes, bool, tuple[Order, ...]])
+_writes_decoder = msgspec.msgpack.Decoder(
+    tuple[int, str, Stamp, bytes, bool, tuple[Order, ...], Stamp | None]
+)
 
 
 def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:

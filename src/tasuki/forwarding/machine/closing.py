@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
 from tasuki.forwarding.entries import (
     TO_STANDBY,
     UNRUN,
@@ -19,7 +21,7 @@ from tasuki.forwarding.machine.receipts import Receipts
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.stragglers import Stragglers
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Close, Confirm, Order, Resumed, Writes
+from tasuki.forwarding.messages import Close, Confirm, Order, Repeat, Resumed, Writes
 from tasuki.p4 import is_added
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
@@ -159,21 +161,32 @@ class Closing:
         self.to_examine[vertex] = None
 
     def receive_writes(self, vertex: Vertex, writes: Writes) -> None:
-        register = writes.register
-        if isinstance(vertex.entry.action, Forward):
-            self.export([Update(vertex, register, writes.stamp, writes.cells, writes.replace, writes.orders)])
-        elif isinstance(vertex.entry.action, Import) and any(r.id == register for r in vertex.registers):
+        register, action = writes.register, vertex.entry.action
+        if isinstance(action, Forward):
+            self._pass_on(vertex, writes)
+        elif isinstance(action, Import) and any(r.id == register for r in vertex.registers):
             self.account()
+            if not (action.hand_over or self._registers.can_follow(writes)):
+                self._ask_for_a_whole_copy(vertex)
+                return
             self.export(self._registers.apply(writes))
-            if not (vertex.entry.action.hand_over or is_added(register.partition(":")[2])):
+            if not (action.hand_over or is_added(register.partition(":")[2])):
                 self.receipts.due[vertex] = None
-            if writes.replace and not vertex.entry.action.hand_over:
+            is_whole = writes.replace or writes.since is not None
+            if is_whole and not action.hand_over:
                 vertex.generation.confirmed.add(register)
                 self.changed = True
-            if writes.replace:
+            if is_whole:
                 self.examine(self._registers.sharing(vertex))
             if vertex.generation.behind:
                 self.review_lag(vertex.generation)
+
+    def _ask_for_a_whole_copy(self, import_: Vertex) -> None:
+        """Asks once. If that is lost, the route has broken, and `hand_overs.py` takes over."""
+        if not import_.attempt:
+            import_.attempt = 1
+            for source in import_.entry.sources:
+                self._traffic.send(source, Repeat(import_.generation.number, import_.index, import_.attempt))
 
     def review_lag(self, generation: Generation) -> None:
         """Notes with which registers a standby is behind, and has its entries act on that."""
@@ -184,9 +197,10 @@ class Closing:
     def account(self) -> None:
         """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
         self._traffic.sort_output()
-        for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
+        ran = sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag))
+        for vertex in ran:
             self.note_use(vertex, {})
-        self.receipts.stamp()
+        self.receipts.stamp(vertex.gate for vertex in ran if vertex.gate)
 
     def review_gate(self, gate: Gate) -> None:
         if self.receipts.is_out_of_date(gate):
@@ -295,7 +309,7 @@ class Closing:
             return False
         return True
 
-    def _move_on(self, vertex: Vertex) -> None:
+    def _see_to_registers(self, vertex: Vertex) -> None:
         if vertex.is_witness:
             self.export(self._registers.last_cells(vertex))
         if vertex.gate:
@@ -303,6 +317,9 @@ class Closing:
             self.receipts.let_out(vertex.gate)
         if isinstance(vertex.entry.action, Run) and vertex.registers and vertex.deferred_from_s is None:
             self._review_cells(vertex, vertex.entry.action)
+
+    def _move_on(self, vertex: Vertex) -> None:
+        self._see_to_registers(vertex)
         may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
         if may_go and vertex not in self.releasing and not self._awaits_stragglers(vertex):
             self._traffic.release(vertex)
@@ -320,8 +337,7 @@ class Closing:
             self._let_buffered_go(vertex)
         if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
             return
-        if vertex.gated_packets:
-            self.account()
+        if vertex.gate and self._awaits_a_receipt(vertex):
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
@@ -331,6 +347,11 @@ class Closing:
             self.behind_packets[vertex] = None
         else:
             self._close(vertex)
+
+    def _awaits_a_receipt(self, run: Vertex) -> bool:
+        """One that ends waits even for those of dropped packets, so that the standby has its last stamp."""
+        self.account()
+        return bool(run.gated_packets) or (run.generation.superseded and run.gate in self._traffic.busy_gates)
 
     def _awaits_resumers(self, vertex: Vertex) -> bool:
         """Whether this is an `Ingress` that still waits for earlier packets to be sent on."""
@@ -481,11 +502,13 @@ class Closing:
         self.changed |= not generation.open_vertices
 
     def export(self, updates: Iterable[Update]) -> None:
-        for vertex, register, stamp, cells, replace, orders in updates:
-            if hop := vertex.hop_for_writes:
-                tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
-                writes = Writes(tag, vertex.generation.number, register, stamp, cells, replace, orders)
-                self._traffic.send(hop.node, writes)
+        for update in updates:
+            self._pass_on(update.export, update.message())
+
+    def _pass_on(self, vertex: Vertex, writes: Writes) -> None:
+        if hop := vertex.hop_for_writes:
+            tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
+            self._traffic.send(hop.node, replace(writes, tag=tag))
 
 
 def _delivers_before(first: Vertex, second: Vertex) -> bool:

@@ -116,10 +116,8 @@ class HandOvers:
         is_hand_over = isinstance(export.entry.action, Export) and export.entry.action.hand_over
         if is_new:
             export.attempt = attempt
-            for _, register, stamp, cells, _, orders in self._registers.snapshots(export):
-                self._send_cells(
-                    export, Writes(0, number, register, stamp, cells, replace=True, orders=orders)
-                )
+            for update in self._registers.snapshots(export):
+                self._send_cells(export, update.message())
         if is_new or not is_hand_over:
             export.sent_stamps = tuple(self._registers.stamp(register.id) for register in export.registers)
         self._send_stamps(export, Repeated(number, 0, attempt, export.sent_stamps, is_final=export.closed))

@@ -11,7 +11,7 @@ Those are few, since an owner whose receipts are overdue runs no more, and holds
 """
 
 import enum
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from tasuki.forwarding.entries import Hop, Import
 from tasuki.forwarding.machine.generation import Gate, Generation, Lot, Vertex
@@ -73,11 +73,12 @@ class Receipts:
         """Whether packets wait for an export, and their gate for no receipt. A slow route gets fewer."""
         return any(gate.unstamped and not gate.lots for gate in self._traffic.busy_gates)
 
-    def stamp(self) -> None:
-        """To be called once all that packets have written is stamped and exported."""
-        for gate in [gate for gate in self._traffic.busy_gates if gate.unstamped]:
+    def stamp(self, used: Iterable[Gate]) -> None:
+        """To be called once all that packets have written is exported. They may have left nothing to wait."""
+        waiting = [gate for gate in self._traffic.busy_gates if gate.unstamped]
+        for gate in dict.fromkeys((*waiting, *(gate for gate in used if not gate.is_open))):
             gate.lots.append(Lot(self._stamps(gate), gate.unstamped))
-            gate.unstamped = []
+            gate.unstamped, self._traffic.busy_gates[gate] = [], None
             self.let_out(gate)
 
     def follow(self, gate: Gate, on_outcome: Callable[[bool], None]) -> None:

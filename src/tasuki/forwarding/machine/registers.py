@@ -59,6 +59,12 @@ class Update(NamedTuple):
     cells: bytes
     replace: bool
     orders: tuple[Order, ...] = ()
+    since: Stamp | None = None
+
+    def message(self) -> Writes:
+        """Returns it with no tag yet."""
+        number = self.export.generation.number
+        return Writes(0, number, self.register, self.stamp, self.cells, self.replace, self.orders, self.since)
 
 
 class _Array:
@@ -66,6 +72,8 @@ class _Array:
         self.register = register
         self.cells = cells
         self.stamp = UNUSED
+        # Whether the cells have had writes that the stamp does not stand for.
+        self.has_strayed = False
         # The highest stamp that an owner has flooded. It outlasts the generation in which that was.
         self.heard_of = UNUSED
         self.users: list[Vertex] = []
@@ -263,8 +271,8 @@ class Registers:
     def begin_owning(self, run: Vertex) -> list[Update]:
         """Makes an owner's cells *the* register, once it has them and need wait for nothing.
 
-        It raises their stamp above that of every other copy, and sends them whole, since its standby may
-        have gone another way in an earlier generation.
+        It raises their stamp above that of every other copy. Its standby may have gone another way in an
+        earlier generation, and then asks for them whole. Packets wait for that, so it is not done unasked.
         """
         generation = run.generation
         updates: list[Update] = []
@@ -272,15 +280,21 @@ class Registers:
             if array.register.id in generation.confirmed:
                 continue  # Another `Run` of the same segment has begun already.
             generation.confirmed.add(array.register.id)
+            since = array.stamp
             array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + 1))
             if (name := array.register.name).startswith(BUCKETS_PREFIX):
                 # This version may have given a direct meter's rows other cells.
                 cast(_Buckets, array.cells).move_to(cast(_Metering, run.runner).bucket_cells(name))
-            array.cells.take_changes()
+            array.has_strayed |= bool(array.cells.take_changes())
             later = [export for export in array.followers if export.generation.number > generation.number]
             array.followers = [*array.carrying_exports(generation), *later]
-            if array.followers:
-                updates += array.updates(array.cells.snapshot(), tuple(array.orders.items()), replace=True)
+            may_have_them = RESTORED < since < array.stamp and not (array.has_strayed or is_added(name))
+            for export in (export for export in array.followers if export.is_open):
+                if may_have_them and export not in later:
+                    updates.append(Update(export, array.register.id, array.stamp, b"", False, since=since))
+                else:
+                    updates.append(array.whole_copy(export))
+            array.has_strayed = False
         return updates
 
     def has_carried_out(self, register_id: str, order: Order) -> bool:
@@ -302,6 +316,8 @@ class Registers:
             if epoch > array.stamp[0] or ((changes or new) and epoch == array.stamp[0]):
                 array.stamp = (epoch, array.stamp[1] + 1)
                 yield from array.updates(changes, new, replace=False)
+            elif changes or new:
+                array.has_strayed = True
 
     def exports_in_use(self, register_id: str, generation: Generation) -> list[Vertex]:
         """Lists the routes by which an owner sends its standby the cells, broken or not."""
@@ -352,6 +368,13 @@ class Registers:
         epoch, writes = stamp
         return self.stamp(register_id) >= (epoch, writes - 1)
 
+    def can_follow(self, writes: Writes) -> bool:
+        """Whether a standby has the cells from which a message of its owner's goes on."""
+        array = self._arrays[writes.register]
+        if writes.since is None:
+            return writes.replace or self.has_all_before(writes.register, writes.stamp)
+        return array.stamp >= writes.stamp or (array.stamp == writes.since and not array.has_strayed)
+
     def apply(self, writes: Writes) -> list[Update]:
         """Takes imported writes if they are newer, and passes them on."""
         array = self._arrays[writes.register]
@@ -362,6 +385,7 @@ class Registers:
         array.stamp = writes.stamp
         if writes.replace:
             array.orders.clear()
+            array.has_strayed = False
         array.remember(writes.orders)
         return list(array.updates(writes.cells, writes.orders, replace=writes.replace))
 
