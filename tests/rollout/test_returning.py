@@ -101,6 +101,7 @@ def test_an_invitation_brings_the_rules_for_senders_that_the_endpoint_has_missed
 )
 def test_a_rack_whose_switches_wake_carries_traffic_with_no_leader():
     cluster, nodes = cluster_with_silent_uplinks(0)
+    cluster.wait(3)
     assert all(packet.delivered for packet in wake_with_no_leader(cluster, nodes, sending_s=2))
 
 

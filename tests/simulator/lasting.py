@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from tasuki.rollout import Receipt, packet_counts
+from tasuki.rollout import Receipt, Release, packet_counts
 from tests.simulator import tenants
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.promises import NO_DROPS, PROGRESS, Packet, expect
@@ -17,6 +17,11 @@ class LastingWorld(ReturningWorld):
         cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None
     ) -> "LastingWorld":
         return cls(seed, log, tenants.ROOMY)
+
+    def __init__(self, seed: int, log: Callable[[str], None] | None, setting: tenants.Setting) -> None:
+        super().__init__(seed, log, setting)
+        # The registers for whose cells flows have waited, each with the count that those had.
+        self._out_of_reach: dict[str, int] = {}
 
     def run(self) -> None:
         self._pass(self.rng.uniform(3, 6), self.storm)
@@ -36,6 +41,11 @@ class LastingWorld(ReturningWorld):
             else:
                 self.wiring.start(name)
         self.come_to_rest()
+        for register, count in self._out_of_reach.items():
+            machines = [self.wiring.processes[name].machine for name in self._with_the_cells(register)]
+            counts = [machine.cells(register).values.get("packets", 0) for machine in machines]
+            are_kept = min(counts, default=0) >= count
+            expect(are_kept, NO_DROPS, f"flows waited for the cells of {register}, and then did without")
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=self.endpoints_died)
 
     def _fail_for_good(self) -> None:
@@ -98,7 +108,10 @@ class LastingWorld(ReturningWorld):
         return {each for each in neighbours if frozenset((node, each)) not in self.wiring.cut}
 
     def _is_joined(self, packet: Packet) -> bool:
-        """Says whether working switches and links join both its endpoints and a copy of each segment."""
+        """Says whether working switches and links join both its endpoints and a copy of each segment.
+
+        As in `paths.py`, they must also join a switch with each register's cells, while any has those.
+        """
         state = self.leader.state
         release = state.release(state.deployments[packet.deployment].serving)
         [goal] = [port.endpoint for port in release.chain.service.ports if port.port == packet.to_port]
@@ -111,6 +124,18 @@ class LastingWorld(ReturningWorld):
                 found = (self._joined_to(ahead.pop()) & self.fabric.switches.keys()) - island
                 island |= found
                 ahead += found
-            if len(island) > 1 and all(island & one_of for one_of in needs):
+            if (
+                len(island) > 1
+                and all(island & one_of for one_of in needs)
+                and self._has_cells(release, island)
+            ):
                 return True
         return False
+
+    def _has_cells(self, release: Release, island: set[str]) -> bool:
+        for register in (each.id for segment in release.chain.segments for each in segment.registers):
+            if (holders := self._with_the_cells(register)) and island.isdisjoint(holders):
+                cells = [self.wiring.processes[name].machine.cells(register) for name in holders]
+                self._out_of_reach[register] = min(each.values.get("packets", 0) for each in cells)
+                return False
+        return True

@@ -13,6 +13,8 @@ that only wait for a link are announced too, well before that.
 
 from collections.abc import Collection, Iterator
 
+from msgspec.structs import replace
+
 from tasuki.forwarding.entries import Deliver
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
@@ -28,7 +30,6 @@ class Stragglers:
         # By deployment, the latest word of each switch on each generation.
         self._heard: dict[str, dict[tuple[int, str], Stuck]] = {}
         self._announced: dict[Generation, set[int | None]] = {}
-        self._removed: dict[str, set[int]] = {}
         self._committed: dict[str, Collection[int]] = {}
         self._serial = 0
         self._waited_ticks: dict[Generation, int] = {}
@@ -96,16 +97,21 @@ class Stragglers:
         if generation.is_by_invitation:
             return False
         ports = (None, action.port) if isinstance(action, Deliver) else (None,)
-        removed = self._removed.get(generation.routes.deployment, ())
         for word in self._heard.get(generation.routes.deployment, {}).values():
-            is_senior = word.generation not in removed and (word.generation,) < vertex.seniority
+            is_senior = (word.generation,) < vertex.seniority
             if is_senior and not word.ports.isdisjoint(ports):
                 return True
         return False
 
     def note_removed(self, generation: Generation) -> None:
-        """What is said of it no longer counts. Its switch may have died before it could take that back."""
-        self._removed.setdefault(generation.routes.deployment, set()).add(generation.number)
+        """What was said of it no longer counts. Its switch may have died before it could take that back.
+
+        A switch that has been cut off all along speaks only later, and is heeded.
+        """
+        heard = self._heard.get(generation.routes.deployment, {})
+        for key, word in heard.items():
+            if word.generation == generation.number and word.switch != self._traffic.node:
+                heard[key] = replace(word, ports=frozenset())
 
     def keep_only(self, deployment: str, generations: Collection[int]) -> None:
         """Forgets what was said of a deployment's other generations, though a neighbour may say it again."""
@@ -115,5 +121,3 @@ class Stragglers:
         heard = self._heard.pop(deployment, {})
         if kept := {key: word for key, word in heard.items() if word.generation in generations}:
             self._heard[deployment] = kept
-        if removed := self._removed.pop(deployment, set()).intersection(generations):
-            self._removed[deployment] = removed
