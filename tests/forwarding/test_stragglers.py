@@ -15,3 +15,14 @@ def test_old_word_of_a_forgotten_generation_holds_no_port_back():
     scene.traffic(5)
     scene.run()
     assert [packet.steps[0].bank for _, packet in scene.delivered] == [third["a"].bindings[0].bank] * 5
+
+
+def test_a_switch_takes_back_an_old_word_of_its_own_that_comes_round_again():
+    scene = Scene(stateless(2))
+    scene.prepare(stateless(3))
+    scene.nodes["east"].receive("b", Stuck("tenant", 2, "a", 1, frozenset({2})))
+    scene.commit("east", "tenant", (2, 3))
+    scene.run()
+    scene.traffic(5)
+    scene.run()
+    assert len(scene.delivered) == 5

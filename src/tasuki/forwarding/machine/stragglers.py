@@ -59,12 +59,13 @@ class Stragglers:
             if generation.superseded and (is_overdue or generation in self._announced):
                 stuck.setdefault(generation, set()).update(map(vertex.entry.port_of, vertex.entry.groups))
         for generation, ports in stuck.items():
-            if ports != self._announced.pop(generation, set()):
+            is_news = ports != self._announced.pop(generation, set())
+            if ports:
+                self._announced[generation] = ports
+            if is_news:
                 self._serial += 1
                 deployment, switch = generation.routes.deployment, self._traffic.node
                 self.hear(Stuck(deployment, generation.number, switch, self._serial, frozenset(ports)))
-            if ports:
-                self._announced[generation] = ports
 
     def hear(self, word: Stuck) -> bool:
         """Passes it on over the links of all the deployment's generations. Says whether it was news."""
@@ -77,6 +78,11 @@ class Stragglers:
         known = heard.get((word.generation, word.switch))
         if known and known.serial >= word.serial:
             return False
+        is_announced = any(each.number == word.generation for each in self._announced)
+        if word.switch == self._traffic.node and word.ports and not is_announced:
+            # Its own old word has come back, from nodes that had no link to it when it took that back.
+            self._serial = max(self._serial, word.serial) + 1
+            word = replace(word, serial=self._serial, ports=frozenset())
         heard[word.generation, word.switch] = word
         for neighbour in sorted({name for generation in held for name in generation.listeners()}):
             self._traffic.send(neighbour, word)
