@@ -449,6 +449,7 @@ Some of these name a part that is still open.
 - [The rest of a repeated P4Runtime call went to a later deployment of the same name](bug-the-rest-of-a-repeat-went-to-a-successor.md)
 - [The status showed an MTU that did not pass](bug-the-status-showed-an-mtu-that-did-not-pass.md)
 - [Through `tasuki connect`, a large batch with one error got no answer](bug-a-relay-dropped-a-large-status.md)
+- [Traffic within its demand was shed for a queue that was draining](bug-a-stalls-backlog-was-shed.md)
 - [Two Writes left a state that neither order gives](bug-two-writes-left-a-mixed-state.md)
 - [Two Writes still left a mixed state if the leader died](bug-two-writes-mixed-at-a-change-of-leader.md)
 - [Two banks and a write passed a table's size](bug-two-banks-passed-a-tables-size.md)

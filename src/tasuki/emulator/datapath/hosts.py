@@ -33,10 +33,10 @@ class Policer:
     admitted: list[int] = field(default_factory=lambda: [0, 0])
     shed: list[int] = field(default_factory=lambda: [0, 0])
 
-    def police(self, frame_bytes: int, came_at: float, now: float) -> int | None:
+    def police(self, frame_bytes: int, came_at: float) -> int | None:
         """Returns the mark with which a packet enters, or None if it is shed.
 
-        Demand is measured by when packets came, since an endpoint that runs late reads them all at once.
+        Demand and limits go by when packets came, since an endpoint that runs late reads them all at once.
         """
         packets, bytes_, *limits = self.buckets
         kind = TrafficClass.BEYOND_DEMAND
@@ -44,7 +44,7 @@ class Policer:
             kind = TrafficClass.WITHIN_DEMAND
             packets.level -= 1
             bytes_.level -= frame_bytes
-        if limits[kind].refill(now) < 1:
+        if limits[kind].refill(came_at) < 1:
             self.shed[kind] += 1
             return None
         limits[kind].level -= 1
@@ -91,7 +91,7 @@ class Intake:
     def _police(self, datagram: bytes, came_at: float) -> int | None:
         frame_bytes = len(datagram) - VXLAN_HEADER_BYTES
         policer = self._policers.get(int.from_bytes(datagram[4:7], "big")) if frame_bytes > 0 else None
-        return policer.police(frame_bytes, came_at, self._shared.now) if policer else EXCESS
+        return policer.police(frame_bytes, came_at) if policer else EXCESS
 
 
 def deliver(shared: Shared, socket: int, vni: int, records: bytearray) -> None:

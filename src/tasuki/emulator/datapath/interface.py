@@ -96,6 +96,9 @@ class Datapath(Protocol):
     def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
         """Raises OSError if the session has died."""
 
+    def read_bytes(self, link: int, /) -> int:
+        """Returns how much it has read of the link's present session."""
+
     def probe(self, link: int, /) -> None: ...
 
     # Hosts

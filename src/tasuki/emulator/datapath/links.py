@@ -63,6 +63,7 @@ class Link:
         self._heard_at = self._spoke_at = -math.inf
         self._probed_at = math.inf
         self._unread, self.unsent = bytearray(), bytearray()
+        self.read_bytes = 0
         self._backlog = Backlog(self._shared)
         self._blocked = False  # A message has gone to Python, and no packet may overtake it.
         self._stalled = False  # Nothing is read until Python has caught up.
@@ -218,6 +219,7 @@ class Link:
         if not data:
             return
         self._unread += data
+        self.read_bytes += len(data)
         self._backlog_in_bytes = self._inflow.depth - self._inflow.refill(self._shared.now)
         self._shared.loop.is_behind |= len(data) == _READ_BYTES
         self._backlog.note(is_behind=len(data) == _READ_BYTES)

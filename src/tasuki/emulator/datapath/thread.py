@@ -181,6 +181,9 @@ class PythonDatapath:
         self._links[link].credit.level -= charged_bytes
         self._links[link].write(frames)
 
+    def read_bytes(self, link: int, /) -> int:
+        return self._links[link].read_bytes
+
     def probe(self, link: int, /) -> None:
         self._links[link].probe()
 

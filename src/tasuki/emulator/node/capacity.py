@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S
+from tasuki.emulator.node.trend import Trend
 from tasuki.forwarding import Outbox
 from tasuki.wire.overload import Severity
 
@@ -51,6 +52,17 @@ def capacity_of(mbps: float | None, catch_up_s: float) -> Capacity:
     return Capacity(bytes_per_s, bytes_per_s * catch_up_s, max(bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES))
 
 
+class LinkState(NamedTuple):
+    """`sent_bytes` is a running total. A large message leaves at once, and leaves the link in debt."""
+
+    sent_bytes: int = 0
+    debt_bytes: float = 0
+    is_socket_full: bool = False
+
+
+_IDLE = LinkState()
+
+
 class Complaint(NamedTuple):
     deployment: str
     severity: Severity
@@ -59,18 +71,18 @@ class Complaint(NamedTuple):
 
 @dataclass(slots=True)
 class _LongQueue:
-    """`size_bytes` is what it held when it was last measured.
+    """`size_bytes` is what it held when it was last measured, with the link's debt.
 
     Once it `is_overload`, its ports are limited. It then counts as growing unless it shrinks fast enough.
     """
 
     since: float
     measured_at: float
-    size_bytes: int
+    size_bytes: float
     growing_since: float = math.inf
     is_overload: bool = False
 
-    def measure(self, size_bytes: int, bytes_per_s: float, now: float) -> None:
+    def measure(self, size_bytes: float, bytes_per_s: float, now: float) -> None:
         if now - self.measured_at < GROWTH_WINDOW_S:
             return
         due_bytes = _LEAST_DRAINING_SHARE * bytes_per_s * (now - self.measured_at) if self.is_overload else 0
@@ -84,26 +96,31 @@ class Backlog:
 
     A stall, or a snapshot of registers, leaves a queue that drains by itself. However long that is, it costs
     no packet within demand. Only one that goes on growing does, or one for which there is no memory.
+    Where it is the neighbour that cannot keep up, a queue is measured by what that reads.
     """
 
     def __init__(self) -> None:
         self._looked_at = -math.inf
         self._long: dict[str, _LongQueue] = {}
+        self._trend: Trend | None = None
 
-    def look(self, outbox: Outbox, capacity: Capacity, now: float) -> list[Complaint]:
+    def look(
+        self, outbox: Outbox, capacity: Capacity, now: float, link: LinkState = _IDLE
+    ) -> list[Complaint]:
         if not outbox:
-            self._long = {}
+            self._long, self._trend = {}, None
         if not outbox or now - self._looked_at < _LOOK_EVERY_S:
             return []
         self._looked_at, sizes_bytes = now, outbox.sizes_bytes()
-        earlier, self._long, complaints = self._long, {}, []
+        earlier, self._long, complaints = self._long, {}, self._for_a_slow_neighbour(outbox, link, now)
         long_bytes = min(LONG_QUEUE_S * capacity.bytes_per_s, FULL_BYTES / 2)
         for deployment, size_bytes in sizes_bytes.items():
             is_full = outbox.size_bytes > FULL_BYTES and size_bytes * len(sizes_bytes) >= outbox.size_bytes
             if size_bytes < long_bytes and not is_full:
                 continue
-            queue = self._long[deployment] = earlier.get(deployment) or _LongQueue(now, now, size_bytes)
-            queue.measure(size_bytes, capacity.bytes_per_s, now)
+            owed_bytes = size_bytes + link.debt_bytes
+            queue = self._long[deployment] = earlier.get(deployment) or _LongQueue(now, now, owed_bytes)
+            queue.measure(owed_bytes, capacity.bytes_per_s, now)
             if is_full:
                 complaints.append(Complaint(deployment, Severity.FULL, _LOOK_EVERY_S))
             elif now > queue.since:
@@ -114,3 +131,16 @@ class Backlog:
             elif size_bytes < DEEP_QUEUE_S * capacity.bytes_per_s:
                 queue.is_overload = False
         return complaints
+
+    def _for_a_slow_neighbour(self, outbox: Outbox, link: LinkState, now: float) -> list[Complaint]:
+        """The neighbour sees only its socket, which is full however much more waits here."""
+        if not link.is_socket_full:
+            return []
+        self._trend = self._trend or Trend(now, outbox.size_bytes, link.sent_bytes)
+        self._trend.measure(now, outbox.size_bytes, link.sent_bytes)
+        sizes_bytes = outbox.sizes_bytes() if self._trend.is_overload else {}
+        return [
+            Complaint(deployment, Severity.STANDING, LONG_OVERLOAD_S)
+            for deployment, size_bytes in sizes_bytes.items()
+            if 2 * size_bytes * len(sizes_bytes) >= outbox.size_bytes
+        ]

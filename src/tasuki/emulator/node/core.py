@@ -460,6 +460,7 @@ class Node:
             deployment = self._hosts.deployment_at(int.from_bytes(intake, sys.byteorder))
             self._overload.report_intake(self._directory, deployment, stood_s)
         else:
+            stood_s = self._overload.judge_links(self._links.backlogs, stood_s, time.monotonic())
             self._overload.report(self._directory, self._machine.take_work(), stood_s)
 
     def _carry_out(self) -> None:

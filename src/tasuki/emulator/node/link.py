@@ -5,11 +5,14 @@ takes at most that much traffic with it. The datapath keeps that rule, and tells
 """
 
 import contextlib
+import fcntl
 import socket
+import sys
+import termios
 from collections.abc import Callable
 
 from tasuki.emulator.datapath import Datapath, frames
-from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Backlog, Capacity, Complaint
+from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Backlog, Capacity, Complaint, LinkState
 from tasuki.forwarding import Batch, Message, NodeMachine, Outbox
 from tasuki.forwarding.messages import Goodbye
 
@@ -36,7 +39,7 @@ class Link:
         self._machine = machine
         self._datapath = datapath
         self._capacity = capacity
-        self._backlog = Backlog()
+        self._backlog, self._state = Backlog(), LinkState()
         datapath.add_link(self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes)
 
     def resize(self, capacity: Capacity) -> None:
@@ -73,6 +76,11 @@ class Link:
         for tap in self.taps:
             tap(sent, records)
 
+    def backlog(self) -> tuple[int, int]:
+        """Returns how many bytes of its session are unread, and how many have been read."""
+        unread = fcntl.ioctl(self.session, termios.FIONREAD, bytes(4)) if self.session else b""
+        return int.from_bytes(unread, sys.byteorder), self._datapath.read_bytes(self.number)
+
     def flush(self, outbox: Outbox) -> float:
         """Sends what may be sent, and raises OSError if the session has died.
 
@@ -82,14 +90,18 @@ class Link:
             self._datapath.set_queue(self.number, True, outbox.packet_bytes)
             return 0
         credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
+        sent_bytes = self._state.sent_bytes
         while has_room and (items := self._take(credit_bytes, usable_bytes)):
-            self._datapath.write(self.number, *frames.encode(items))
+            encoded, charged_bytes = frames.encode(items)
+            self._datapath.write(self.number, encoded, charged_bytes)
+            sent_bytes += len(encoded)
             if self.taps:
                 self.show(b"".join(item.records for item in items if isinstance(item, Batch)), sent=True)
             if not outbox:
                 break
             credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
         self._datapath.set_queue(self.number, bool(outbox), outbox.packet_bytes)
+        self._state = LinkState(sent_bytes, max(-credit_bytes, 0), is_socket_full=not has_room)
         wait_s = max(1 - credit_bytes, 0) / self._capacity.bytes_per_s if outbox else 0
         return min(wait_s, _LONGEST_WAIT_S)
 
@@ -102,7 +114,7 @@ class Link:
         """Keeps the outbox within its memory. Returns the deployments that are to send less."""
         if outbox.size_bytes > MOST_QUEUED_BYTES:
             self._machine.shed(self.neighbour, MOST_QUEUED_BYTES)
-        return self._backlog.look(outbox, self._capacity, now)
+        return self._backlog.look(outbox, self._capacity, now, self._state)
 
     def _take(self, credit_bytes: float, usable_bytes: float) -> list[Batch | Message]:
         return self._machine.take(self.neighbour, usable_bytes, min(credit_bytes, _MOST_WRITTEN_BYTES))

@@ -115,6 +115,10 @@ class Links:
         link.end()
         self._silent_checks.pop(link, None)
 
+    def backlogs(self) -> dict[str, tuple[int, int]]:
+        """Returns, by neighbour, how many bytes of its session are unread, and how many have been read."""
+        return {name: link.backlog() for name, link in self.by_neighbour.items()}
+
     # From the datapath
 
     def handle(self, kind: int, number: int, body: bytes) -> None:

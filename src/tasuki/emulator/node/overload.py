@@ -1,8 +1,17 @@
-"""Whom a node tells when it cannot keep up. `tasuki.wire.overload` carries the notices."""
+"""Whom a node tells when it cannot keep up. `tasuki.wire.overload` carries the notices.
+
+A notice says for how long a queue has stood, and from `LONG_OVERLOAD_S` on that limits traffic within demand.
+A queue is said to have stood so long only if its `Trend` shows an overload.
+"""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 
+from cachetools import LRUCache
+
+from tasuki.emulator.node.intake import MOST_STEERED_PORTS
+from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S
+from tasuki.emulator.node.trend import WINDOW_S, Trend
 from tasuki.forwarding import NO_DEPLOYMENT, NodeMachine, NodeRoutes
 from tasuki.forwarding.machine.traffic import MOST_HELD_BYTES
 from tasuki.wire.directory import Directory
@@ -12,6 +21,8 @@ from tasuki.wire.overload import Severity, send_notice, tell_relay
 _STARVED_BELOW_CORES = 0.75
 # How long deferred packets must have waited before their endpoints are told, and how often they then are.
 _STANDING_S, _TELL_EVERY_S = 0.1, 0.08
+# Of a longer time between two reports, the rest was a stall.
+_LONGEST_TURN_S = 0.5
 
 
 class Overload:
@@ -19,7 +30,34 @@ class Overload:
         self._node = node
         self._reported_at, self._cpu_s = time.monotonic(), time.process_time()
         self._deferred_since: dict[str, float] = {}
-        self._told_of_deferred_at = 0.0
+        self._told_of_deferred_at = self._links_behind_at = 0.0
+        self._deferred_trends: dict[str, Trend] = {}
+        self._link_trends: dict[str, Trend] = {}
+        # By deployment, when its socket for hosts was last behind, and for how long.
+        self._intakes: LRUCache[str, tuple[float, float]] = LRUCache(MOST_STEERED_PORTS)
+
+    def judge_links(
+        self, measure: Callable[[], Mapping[str, tuple[int, int]]], stood_s: float, now: float
+    ) -> float:
+        """Returns what to report of a link that is behind. `measure` gives each's unread and read bytes."""
+        if max(stood_s, WINDOW_S) < now - self._links_behind_at:  # They have caught up meanwhile.
+            self._link_trends = {}
+        self._links_behind_at, trends = now, self._link_trends
+        if not trends or any(now - trend.measured_at >= WINDOW_S for trend in trends.values()):
+            self._link_trends = {}
+            for neighbour, (unread_bytes, read_bytes) in measure().items():
+                if unread_bytes:
+                    trend = trends.get(neighbour) or Trend(now, unread_bytes, read_bytes)
+                    trend.measure(now, unread_bytes, read_bytes)
+                    self._link_trends[neighbour] = trend
+        return _as_judged(stood_s, is_overload=any(each.is_overload for each in self._link_trends.values()))
+
+    def judge_intake(self, deployment: str, stood_s: float, now: float) -> float:
+        """Returns for how long a socket for hosts has been behind while this process ran."""
+        behind_at, behind_s = self._intakes.get(deployment, (now, _STANDING_S))
+        behind_s = min(stood_s, behind_s + min(now - behind_at, _LONGEST_TURN_S))
+        self._intakes[deployment] = now, behind_s
+        return behind_s
 
     def report(self, directory: Directory, work: Sequence[tuple[NodeRoutes, float]], stood_s: float) -> None:
         """A link is behind. Limits the deployments that take this node's time, and everyone's excess."""
@@ -32,6 +70,7 @@ class Overload:
     def report_intake(self, directory: Directory, deployment: str, stood_s: float) -> None:
         """A socket for hosts is behind. That limits its own deployment, here, and never another's."""
         if deployment != NO_DEPLOYMENT:
+            stood_s = self.judge_intake(deployment, stood_s, time.monotonic())
             send_notice(directory, [self._node], deployment, Severity.STANDING, stood_s)
             self._report_starving(directory, stood_s)
 
@@ -39,10 +78,16 @@ class Overload:
         """Tells the deployments whose segments cannot keep up with their packets."""
         sizes_bytes = machine.deferred_bytes()
         self._deferred_since = {name: self._deferred_since.get(name, now) for name in sizes_bytes}
+        trends = self._deferred_trends
+        self._deferred_trends = {
+            name: trends.get(name) or Trend(now, size) for name, size in sizes_bytes.items()
+        }
         if now - self._told_of_deferred_at < _TELL_EVERY_S:
             return
         for deployment, size_bytes in sizes_bytes.items():
-            if (stood_s := now - self._deferred_since[deployment]) >= _STANDING_S:
+            (trend := self._deferred_trends[deployment]).measure(now, size_bytes)
+            stood_s = _as_judged(now - self._deferred_since[deployment], is_overload=trend.is_overload)
+            if stood_s >= _STANDING_S:
                 severity = Severity.FULL if size_bytes > MOST_HELD_BYTES / 2 else Severity.STANDING
                 send_notices(directory, machine.routes_of(deployment), stood_s, severity)
                 self._told_of_deferred_at = now
@@ -53,6 +98,10 @@ class Overload:
         if cpu_s - self._cpu_s < _STARVED_BELOW_CORES * (now - self._reported_at):
             tell_relay(directory, self._node, stood_s)
         self._reported_at, self._cpu_s = now, cpu_s
+
+
+def _as_judged(stood_s: float, *, is_overload: bool) -> float:
+    return stood_s if is_overload else min(stood_s, LONG_OVERLOAD_S - STEP_S)
 
 
 def heaviest(work: Sequence[tuple[NodeRoutes, float]]) -> list[NodeRoutes]:

@@ -4,7 +4,8 @@ A packet beyond its port's demand is only marked, so it may still use capacity t
 here until some node on the deployment's routes says that it cannot keep up. Each step with a notice lowers
 the port's limit a little, and the limit rises again, ever faster, while none comes. Excess is limited at
 once, and so is everyone else's if the node's whole machine is short of cores. Traffic within its demand is
-limited only if the node's queue has stood for long in spite of that, or has no more memory.
+limited only if the node's queue has stood for long in spite of that, is deep and is not being worked off, or
+has no more memory.
 """
 
 from dataclasses import dataclass, field

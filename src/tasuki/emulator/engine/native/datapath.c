@@ -372,6 +372,11 @@ static PyObject *allowance(Datapath *self, PyObject *arguments) {
     return Py_BuildValue("ddN", link->credit.level, usable_bytes, PyBool_FromLong(!link->unsent.used));
 }
 
+static PyObject *read_bytes(Datapath *self, PyObject *arguments) {
+    PARSE_LINK("");
+    return PyLong_FromUnsignedLongLong(link->read_bytes);
+}
+
 static PyObject *write_frames(Datapath *self, PyObject *arguments) {
     Frame frames;
     double charged_bytes;
@@ -499,6 +504,7 @@ PyTypeObject DatapathType = {
         METHOD("set_attention", set_attention, METH_VARARGS),
         METHOD("set_queue", set_queue, METH_VARARGS),
         METHOD("allowance", allowance, METH_VARARGS),
+        METHOD("read_bytes", read_bytes, METH_VARARGS),
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),

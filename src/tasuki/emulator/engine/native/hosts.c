@@ -43,9 +43,10 @@ static void police(void *datapath, Frame datagram, double stamp_s) {
         loop_enter(self->loop, datagram, EXCESS);
         return;
     }
-    int class = classify(policer, arrival(self, stamp_s), datagram.length - VXLAN_HEADER_BYTES);
+    double came_at = arrival(self, stamp_s);
+    int class = classify(policer, came_at, datagram.length - VXLAN_HEADER_BYTES);
     Bucket *limit = &policer->buckets[LIMITS + class];
-    if (!has(limit, self->now, 1)) {
+    if (!has(limit, came_at, 1)) {
         policer->shed[class]++;
         return;
     }

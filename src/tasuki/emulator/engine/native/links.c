@@ -288,6 +288,7 @@ static void read_link(Datapath *self, Link *link) {
     if (size <= 0)
         return;
     link->unread.used += size;
+    link->read_bytes += size;
     refill(&link->inflow, self->now, link->inflow.depth);
     link->backlog_in_bytes = link->inflow.depth - link->inflow.level;
     self->loop->is_behind |= size == READ_BYTES;
