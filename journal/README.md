@@ -375,6 +375,7 @@ Some of these name a part that is still open.
 - [Detours were neither rehearsed with route entries nor charged for them](bug-detours-lacked-route-entries.md)
 - [Digests that were being gathered were lost at any bid](bug-gathered-digests-were-lost-at-a-bid.md)
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
+- [Digests were lost while a new leader was not yet ready to fetch them](bug-digests-aged-while-no-leader-fetched-them.md)
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
 - [Earlier drops hid the packets that a restore lost](bug-earlier-drops-hid-what-a-restore-lost.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)

@@ -14,7 +14,10 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.forwarding.cpu_port import LONGEST_WAIT_S
 from tasuki.wire.p4runtime import relay
+from tests.p4runtime import test_externs
 from tests.p4runtime.conftest import Switch
+from tests.p4runtime.test_externs import members_of
+from tests.support import externs
 from tests.support.cluster import FABRIC, RACKS, Rig, running_rig
 from tests.support.network import datagram
 from tests.support.p4runtime import CPU_PORT, INSERT, Controller, action, connected, exact, frame
@@ -138,4 +141,38 @@ def test_so_they_do_a_change_of_leader(switch, tmp_path):
     time.sleep(2 * LONGEST_WAIT_S)
     switch.rig.cluster.signal(signal.SIGKILL, cluster.leader)
     switch.rig.cluster.signal(signal.SIGCONT, *cluster.orchestrators.keys() - {cluster.leader})
-    assert [next_packet() for _ in range(5)] == [frame(9, mark=mark) for mark in range(5)]
+    switch.send(frame(9, mark=5))
+    assert list(iter(next_packet, frame(9, mark=5))) == [frame(9, mark=mark) for mark in range(5)]
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_so_do_digests(tmp_path, is_replaced):
+    with running_rig(tmp_path) as rig, ExitStack() as stack:
+        switch = deployed(rig, stack, entries={"digest_entries": [{"digest": "stranger_t"}]}, **externs.KEYS)
+        controller = stack.enter_context(Controller(stack.enter_context(connected(tmp_path, switch.name))))
+        cluster, (host, port) = rig.client.cluster(), rig.client.endpoint(RACKS[0]).vxlan.split(":")
+        controller.bid(1)
+
+        def send_from(address: int) -> None:
+            switch.host.sendto(datagram(switch.vni, externs.frame(address)), (host, int(port)))
+
+        def learnt_up_to(last: int) -> list[int]:
+            addresses: list[int] = []
+            while last not in addresses:
+                addresses += [int.from_bytes(each[0]) for each in members_of(controller.receive().digest)]
+            return addresses
+
+        send_from(5)
+        learnt_up_to(5)
+        rig.cluster.signal(signal.SIGSTOP, *cluster.orchestrators)
+        time.sleep(1)  # Its last fetch has ended by now.
+        send_from(6)
+        time.sleep(3.5)  # A switch passes over any other digest that is so old.
+        if is_replaced:
+            rig.cluster.signal(signal.SIGKILL, cluster.leader)
+        else:
+            rig.cluster.signal(signal.SIGCONT, cluster.leader)
+        rig.cluster.signal(signal.SIGCONT, *cluster.orchestrators.keys() - {cluster.leader})
+        controller.write((INSERT, test_externs.row(1)))
+        send_from(7)
+        assert 6 in learnt_up_to(7)

@@ -214,10 +214,15 @@ class Fleet:
         await self._ask(endpoint, externs.SettleOrder(missed))
 
     async def fetch_digests(
-        self, node: str, segment: str, after_us: int, gathered_us: Mapping[str, int] | None = None
+        self,
+        node: str,
+        segment: str,
+        after_us: int,
+        gathered_us: Mapping[str, int] | None = None,
+        read_for_us: int = 0,
     ) -> externs.Digests:
         """Waits a while for some, and may give none."""
-        query = externs.DigestQuery(segment, after_us, _FETCH_WAIT_S, gathered_us or {})
+        query = externs.DigestQuery(segment, after_us, _FETCH_WAIT_S, gathered_us or {}, read_for_us)
         answer = await self._ask(node, query, _FETCH_WAIT_S)
         return msgspec.json.decode(answer, type=externs.Digests)
 

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import contextvars
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError
@@ -29,6 +29,11 @@ class Loan:
     changed: asyncio.Event
     unsent: dict[object, int] = field(default_factory=dict)
     missed: int = 0
+
+    def pass_on(self, holder: object, receivers: Sequence[object]) -> None:
+        """With no receivers, the packets stay with their holder."""
+        if receivers:
+            self.unsent.update(dict.fromkeys(receivers, self.unsent.pop(holder)))
 
     def note_sent(self, receiver: object) -> None:
         self.unsent[receiver] -= 1

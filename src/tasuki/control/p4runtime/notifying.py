@@ -21,6 +21,7 @@ from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, TableEntry, TimedRow, View, items
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S
 from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.digests import Digest, DigestLists, Values
@@ -98,6 +99,7 @@ class _DigestPump:
         self._lists = switch.controllers.digest_lists
         self._list_ids = itertools.count(time.time_ns())  # An earlier leader's are not used again.
         self._receivers: list[Hashable] = []
+        self._read_since_s = 0.0
         self._fetches: dict[_Host, asyncio.Task[None]] = {}
         self._wanted_s: dict[_Host, float] = {}
         self._fetched_through_us: LRUCache[_Host, int] = LRUCache(_REMEMBERED_HOSTS)
@@ -127,6 +129,10 @@ class _DigestPump:
         if any(each not in self._receivers for each in receivers):  # It has not seen what is unacknowledged.
             for lists in self._lists.values():
                 lists.forget_sent()
+        if not self._receivers:
+            controllers, now_s = self._switch.controllers, time.monotonic()
+            has_returned = controllers.has_inherited and now_s < controllers.inherited_until_s
+            self._read_since_s = -math.inf if has_returned else now_s
         self._receivers = receivers
         if not receivers:
             return []
@@ -176,7 +182,10 @@ class _DigestPump:
             after_us = self._fetched_through_us.get(host, 0)
             try:
                 gathered_us = {} if after_us else await self._gathering_times_us()
-                fetched = await self._switch.leader.fleet.fetch_digests(*host, after_us, gathered_us)
+                read_for_us = round(min(time.monotonic() - self._read_since_s, LONGEST_ABSENCE_S) * 1e6)
+                fetched = await self._switch.leader.fleet.fetch_digests(
+                    *host, after_us, gathered_us, read_for_us
+                )
             except _PASSING_ERRORS:
                 await asyncio.sleep(_LOOK_AGAIN_S)
                 continue

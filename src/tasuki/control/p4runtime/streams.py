@@ -46,6 +46,8 @@ _CATCH_UP_WITHIN_S = 0.25
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
 
+_THE_LEADER = "the leader"
+"""It holds a loan of packet-ins until they are ready for the controllers."""
 _last_words: set[asyncio.Task[None]] = set()
 """They outlast their streams, and the event loop does not keep a task alive."""
 
@@ -420,16 +422,20 @@ async def _fetch_once(switch: Switch, endpoint: str) -> None:
         return
     if not frames:
         return
-    headers = {origin: (await _pipeline_of(switch, origin)).packet_in for origin in dict(frames)}
-    responses, pace = [], Pace()
-    for origin, frame in frames:
-        responses.append(p4r.StreamMessageResponse(packet=headers[origin].to_packet_in(frame)))
-        await pace.step()
     loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
-    receivers = _receivers(switch)
-    loan = loans.add(name, len(frames), list(receivers))
-    for receiver in receivers:
-        receiver.offer(responses, loan)
+    loan = loans.add(name, len(frames), [_THE_LEADER])  # It is renewed while their headers are worked out.
+    try:
+        headers = {origin: (await _pipeline_of(switch, origin)).packet_in for origin in dict(frames)}
+        responses, pace = [], Pace()
+        for origin, frame in frames:
+            responses.append(p4r.StreamMessageResponse(packet=headers[origin].to_packet_in(frame)))
+            await pace.step()
+        receivers = _receivers(switch)
+        loan.pass_on(_THE_LEADER, receivers)
+        for receiver in receivers:
+            receiver.offer(responses, loan)
+    finally:
+        loan.write_off(_THE_LEADER)
 
 
 # What every role's primary gets

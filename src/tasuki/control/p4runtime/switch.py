@@ -73,6 +73,7 @@ class Controllers:
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     loans: dict[str, Loans] = field(default_factory=dict)
     inherited_until_s: float = 0.0
+    has_inherited: bool = False
     _changes: set[asyncio.Event] = field(default_factory=set)
     _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = field(
         default_factory=weakref.WeakValueDictionary

@@ -24,7 +24,7 @@ View = TypeVar("View")
 _MOST_CAPTURED_PACKETS = 50_000
 _DIGEST_POLL_S = 0.01
 _OLDEST_DIGEST_US = 3_000_000
-"""This rides out a change of leader. What is older would mislead a controller that has just come."""
+"""What is older would mislead a controller that has just come."""
 
 
 async def schema(device: Device) -> Schema:
@@ -146,7 +146,11 @@ async def _digests(device: Device, query: externs.DigestQuery) -> externs.Digest
     """The rings are polled, so that a packet which makes a digest never has to wake Python."""
     rings, now_us = device.tables.segment(query.segment).engine.digests, time.monotonic_ns() // 1000
     is_another_clock = query.after_us > now_us
-    asked_us, oldest_us = 0 if is_another_clock else query.after_us, now_us - _OLDEST_DIGEST_US
+    asked_us = 0 if is_another_clock else query.after_us
+    unasked_since_us = max([now_us - query.read_for_us, *(ring.asked_us for ring in rings.values())])
+    oldest_us = unasked_since_us - _OLDEST_DIGEST_US
+    for ring in rings.values() if asked_us else ():
+        ring.asked_us = now_us
     after_us = {name: max(asked_us, oldest_us - query.gathered_us.get(name, 0)) for name in rings}
     deadline_s = time.monotonic() + query.wait_s
     while all(ring.newest_us() <= after_us[name] for name, ring in rings.items()):

@@ -24,6 +24,8 @@ def record_count(widths: Sequence[int]) -> int:
 
 class DigestRing:
     def __init__(self, widths: Sequence[int]) -> None:
+        self.asked_us = 0
+        """When a leader last asked for those after some that it had."""
         self._widths = widths
         self._record_words, self._record_count = record_words(widths), record_count(widths)
         self.words = zeroed(FIRST_RECORD_WORD + self._record_count * self._record_words)

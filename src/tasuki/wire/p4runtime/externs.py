@@ -173,12 +173,14 @@ class DigestQuery(_Query, frozen=True):
     """Answered with `Digests`, as soon as a segment has made any after a time on its switch's clock.
 
     Old ones are passed over. Those of a table that is `gathered_us` for a list may be older by that much.
+    A controller has been there for `read_for_us`. Within that, time in which no leader asked does not count.
     """
 
     segment: str
     after_us: int
     wait_s: float
     gathered_us: Mapping[str, int] = {}
+    read_for_us: int = 0
 
 
 class Digests(msgspec.Struct, frozen=True):
