@@ -9,6 +9,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Segment
+from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4 import Assign, Const, Param, op
 from tasuki.split import ALL_PASSES
@@ -68,6 +69,20 @@ def test_late_packets_earn_nothing_and_another_clock_is_followed():
     outputs(switch, 3, 60_000_000)
     assert outputs(switch, 1, 59_900_000) == outputs(switch, 1, 60_000_000) == outputs(switch, 1, 5) == [RED]
     assert outputs(switch, 1, 100_000) == [GREEN]
+
+
+def test_time_from_before_a_machine_has_booted_refills_a_bucket_too():
+    program, entries = load(running(RUN), {"config": {"cir": 1, "cburst": 50, "pir": 1, "pburst": 50}})
+    segment, register = Segment(program), program.arrays[f"{p4.BUCKETS_PREFIX}m"]
+    before, after = (BucketCells(register.bits, register.size, lambda at=at: at * 10**6) for at in (0, 130))
+
+    def greens(cells: BucketCells, uptime_s: int) -> int:
+        runner = segment.bind(segment.load_bank(entries), {register.name: cells})
+        return [out_of(runner.process(1, frame(), uptime_s * 10**6)) for _ in range(60)].count(GREEN)
+
+    assert greens(before, 100) == 50
+    after.apply(before.snapshot())
+    assert greens(after, 5) == 35
 
 
 @pytest.mark.parametrize("rate", [1, 50_000, (1 << 40) - 1])

@@ -97,6 +97,4 @@ class BucketCells(Cells):
         number = int.from_bytes(records, "little")
         times = number >> position & ones * largest
         shifted = times + ones * (lag_us % (1 << TIME_BITS))
-        # Where a time is moved back, a carry shows that it has not gone below 0.
-        kept = shifted >> TIME_BITS & ones if lag_us < 0 else ones
-        return (number ^ (times ^ shifted & kept * largest) << position).to_bytes(len(records), "little")
+        return (number ^ (times ^ shifted & ones * largest) << position).to_bytes(len(records), "little")

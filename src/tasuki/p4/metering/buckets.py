@@ -2,7 +2,8 @@
 
 A cell holds the time of its last packet, and each bucket's *debt*: how far it is from full. A register starts
 at 0, which is thus a full bucket. Debts are in millionths of the meter's unit, so that microseconds times a
-rate pay them off exactly, with no division and no rounding.
+rate pay them off exactly, with no division and no rounding. Times wrap round, so one from before its machine
+booted is still that long ago.
 
 A direct meter's cells pass from one row to another as rows come and go. So each also says whose it is, and a
 row that finds another's debts starts with none.
@@ -48,7 +49,7 @@ _PARAMETERS = (
 def later_by(cell: int, lag_us: int) -> int:
     """Return a cell as it would be on a clock that is `lag_us` ahead of the one that wrote it."""
     last_us = (cell >> 2 * _DEBT_BITS) % (1 << TIME_BITS)
-    return cell + (max(lag_us, -last_us) << 2 * _DEBT_BITS) if cell else 0
+    return cell ^ (last_us ^ (last_us + lag_us) % (1 << TIME_BITS)) << TIME_POSITION if cell else 0
 
 
 class Buckets:
@@ -119,7 +120,8 @@ class Buckets:
         def overdraws(debt: Field, burst: Param) -> Expression:
             return op(">", op("+", debt, cost), op("*", burst, _MILLION))
 
-        is_on_another_clock = op(">", last_us, op("+", now_us, _MOST_LAG_US))
+        is_older_than_the_last = op(">=", elapsed_us, (1 << TIME_BITS) - _MOST_LAG_US)
+        is_last_ahead = op(">=", elapsed_us, 1 << TIME_BITS - 1)
         yellow_or_green = op("?", overdraws(committed, cburst), _YELLOW, _GREEN)
         debts = op("|", op("<<", committed, _DEBT_BITS), peak)
         return (
@@ -128,8 +130,9 @@ class Buckets:
             Assign(peak, cell),
             Assign(committed, op(">>", cell, _DEBT_BITS)),
             Assign(last_us, op(">>", cell, 2 * _DEBT_BITS)),
-            Assign(elapsed_us, op("usat_cast", op("-", now_us, last_us), TIME_BITS)),
-            Assign(last_us, op("?", is_on_another_clock, now_us, op("+", last_us, elapsed_us))),
+            Assign(elapsed_us, op("&", op("-", now_us, last_us), (1 << TIME_BITS) - 1)),
+            Assign(last_us, op("?", is_older_than_the_last, last_us, now_us)),
+            Assign(elapsed_us, op("?", is_last_ahead, 0, elapsed_us)),
             *refill(committed, cir, cburst),
             *refill(peak, pir, pburst),
             Assign(self.colour, op("?", overdraws(peak, pburst), _RED, yellow_or_green)),
