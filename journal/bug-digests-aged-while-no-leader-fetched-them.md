@@ -7,8 +7,10 @@ leader answered 2 to 3 s before its first digest, since it needs a worker to typ
 as unread if it then waited 3 s for that worker, because it renewed their loan only afterwards.
 
 **Fix.** A fetch says for how long its controller has been there, which for a primary that comes from the last leader is 35 s. Within that, the
-switch counts a digest's age only up to the last time that a leader asked. A loan is renewed from the moment of its fetch.
+switch counts a digest's age only up to the last time that a leader asked. A loan is renewed from the moment of its fetch. A leader that wakes from a
+stall of over 2 s fetches neither for 2 s, since its relays may have given its streams up.
 
 **Test.** `test_so_do_digests` in `tests/p4runtime/test_leader_changes.py`.
 
-**Cost.** After a long absence of the leader, a primary gets digests that are as old. A switch still has only its last 4,096.
+**Cost.** After a long absence of the leader, a primary gets digests that are as old. A switch still has only its last 4,096. After such a stall,
+digests and packet-ins are 2 s later still.

@@ -132,7 +132,7 @@ class _DigestPump:
         if not self._receivers:
             controllers, now_s = self._switch.controllers, time.monotonic()
             has_returned = controllers.has_inherited and now_s < controllers.inherited_until_s
-            self._read_since_s = -math.inf if has_returned else now_s
+            self._read_since_s = -math.inf if has_returned or controllers.were_cut_off(now_s) else now_s
         self._receivers = receivers
         if not receivers:
             return []
@@ -179,6 +179,7 @@ class _DigestPump:
 
     async def _keep_fetching(self, host: _Host) -> None:
         while True:
+            await self._switch.controllers.outlast_doubt()
             after_us = self._fetched_through_us.get(host, 0)
             try:
                 gathered_us = {} if after_us else await self._gathering_times_us()

@@ -352,11 +352,12 @@ async def _fetch_packets_in(switch: Switch) -> None:
         expects_a_reader = False
         try:
             while time.monotonic() < wanted_until_s[endpoint]:
+                await switch.controllers.outlast_doubt()
                 if _may_fetch(switch):
                     expects_a_reader = True
                     await _fetch_once(switch, endpoint)
                     continue
-                if expects_a_reader and not _may_soon_fetch(switch):
+                if expects_a_reader and not any(each.is_catching_up for each in _receivers(switch)):
                     expects_a_reader = not await _say_unread(switch, endpoint)
                 await asyncio.sleep(_RETRY_AFTER_S)
         finally:
@@ -384,11 +385,6 @@ def _may_fetch(switch: Switch) -> bool:
     """Each role's primary gets every packet. Only one that stays behind is passed over."""
     receivers = _receivers(switch)
     return any(each.has_room for each in receivers) and not any(each.is_catching_up for each in receivers)
-
-
-def _may_soon_fetch(switch: Switch) -> bool:
-    is_catching_up = any(each.is_catching_up for each in _receivers(switch))
-    return is_catching_up or switch.controllers.were_cut_off(time.monotonic())
 
 
 async def _say_unread(switch: Switch, endpoint: str) -> bool:

@@ -114,6 +114,14 @@ class Controllers:
         self.note_awake(now_s)
         return self._stalled_s is not None and now_s - self._stalled_s < _STALL_S
 
+    async def outlast_doubt(self) -> None:
+        """After a stall, wait until the streams that their relays have given up have ended.
+
+        What was fetched for those would be lost.
+        """
+        while self.were_cut_off(time.monotonic()):  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_S)
+
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:
         """Mark a primary's change as under way."""
