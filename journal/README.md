@@ -234,6 +234,7 @@ Some of these name a part that is still open.
 - [A rack's last report could be lost in an upgrade](bug-a-racks-last-report-could-be-lost.md)
 - [A receipt stored every rejection of its batch](bug-receipts-stored-every-rejection.md)
 - [A refusal left others moved](bug-a-refusal-left-others-moved.md)
+- [A register could not be read while no packet could reach it](bug-a-register-with-no-flows-had-no-owner.md)
 - [A register that was only declared was read as 0](bug-an-unused-register-was-read-as-0.md)
 - [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)
 - [A relay held too much, and could stop a controller that only sends](bug-a-relay-held-too-many-packets.md)
@@ -248,6 +249,7 @@ Some of these name a part that is still open.
 - [A repeated undo said that it had discarded no writes](bug-a-repeated-undo-forgot-its-discarded-writes.md)
 - [A repeated write of a value set undid a later one](bug-a-repeat-reverted-a-value-set.md)
 - [A repeated write went into a later deployment of the same name](bug-a-repeated-write-went-into-the-successor.md)
+- [A replaced owner ran on for a rack that had not flipped](bug-a-replaced-owner-ran-on-for-a-rack-that-had-not-flipped.md)
 - [A replaced, removed or rotated token kept its access](bug-an-ended-token-kept-its-access.md)
 - [A reset was taken for death](bug-a-reset-was-taken-for-death.md)
 - [A restart erased a switch's counters, with no remark](bug-crash-erases-counters.md)
@@ -307,6 +309,7 @@ Some of these name a part that is still open.
 - [A version was live before a rack could know its port](bug-live-before-a-rack-knew-its-port.md)
 - [A version was not read as it was submitted](bug-a-version-was-not-read-as-submitted.md)
 - [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
+- [A woken owner ran its whole backlog, and then dropped it](bug-a-woken-owner-dropped-its-backlog.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
 - [A worker's start that was cancelled ended the fork server, and other jobs failed](bug-a-cancelled-start-ended-the-fork-server.md)
 - [A write during a pause missed the serving version's own rows](bug-a-write-missed-the-serving-versions-own-rows.md)
@@ -428,6 +431,7 @@ Some of these name a part that is still open.
 - [Several slow programs held a drain for minutes](bug-several-slow-programs-held-a-drain.md)
 - [Several slow programs starved a neighbour](bug-several-slow-programs-starved-a-neighbour.md)
 - [Short rows with wide keys filled the leader](bug-wide-keys-filled-the-leader.md)
+- [Slow receipts kept stopping an owner, and excess slowed them](bug-slow-receipts-kept-stopping-an-owner.md)
 - [Small messages swelled in the leader](bug-messages-swelled-in-the-leader.md)
 - [Small rows of a table with a wide action filled shared switches](bug-padded-rows-filled-a-switch.md)
 - [Stored counts aged unnoticed](bug-stored-counts-aged-unnoticed.md)

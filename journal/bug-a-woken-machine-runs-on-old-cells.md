@@ -10,4 +10,4 @@ relay, and the rack's packets could come first.
 
 **Test.** `test_no_write_is_lost_before_an_owner_notices_a_cut` in `tests/forwarding/test_standbys.py`.
 
-**Cost.** What the old owner runs of that backlog is dropped, and counted as `switch_failure`.
+**Cost.** At first the backlog was [run and dropped](bug-a-woken-owner-dropped-its-backlog.md).

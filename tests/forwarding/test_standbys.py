@@ -1,5 +1,6 @@
 """A standby gets its owner's writes by whichever route works, and does not stand in if it has missed some."""
 
+from collections import deque
 from itertools import product
 
 import pytest
@@ -7,10 +8,11 @@ import pytest
 from tasuki.forwarding import Deliver, Export, Forward, Ingress, Phase, Run
 from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
 from tasuki.forwarding.messages import Claim
+from tasuki.forwarding.packets import EXCESS, record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
 from tests.support.graphs import COUNT, VNI, Graph, stateful
-from tests.support.network import frame
+from tests.support.network import datagram, frame
 
 SEEDS = range(8)
 
@@ -236,6 +238,96 @@ def test_an_owner_that_has_stopped_with_a_receipt_for_all_that_has_left_is_not_a
     divide(scene, "ab")
     scene.tick_all()
     assert not scene.progress(1)["b"].ahead
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_an_owner_that_has_stood_still_runs_its_backlog_only_after_a_new_receipt(is_replaced):
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.nodes["b"].note_standstill()
+    scene.pump("b")
+    if is_replaced:
+        send_unheard(scene, 10, "bd", "bc")
+        fence(scene, "b")
+        send(scene, 1)
+        wake(scene, "b")
+    else:
+        send(scene, 11)
+    assert scene.counts("tenant") == {"entered": 21, "delivered": 21}
+
+
+def tick_with_a_slow_route(scene, in_flight, lag_ticks):
+    """What the owner sends to its standby arrives so many ticks later."""
+    scene.tick("b")
+    in_flight.append(scene.queues.pop(("b", "d"), deque()))
+    if len(in_flight) > lag_ticks and (arriving := in_flight.popleft()):
+        scene.queues["b", "d"] = arriving
+    scene.run()
+
+
+def send_past_the_route(scene, mark=0):
+    scene.nodes["west"].enter(record(mark, datagram(VNI, frame(0, scene.sent))))
+    scene.sent += 1
+    scene.pump("west")
+    scene.step("west", "a")
+    scene.step("a", "b")
+
+
+def test_a_slow_route_to_the_standby_does_not_keep_stopping_the_owner():
+    scene, in_flight, lag_ticks = Scene(stateful(1, "b")), deque(), 4 * OVERDUE_TICKS
+    for tick in range(10 * lag_ticks):
+        send_past_the_route(scene)
+        tick_with_a_slow_route(scene, in_flight, lag_ticks)
+        assert tick < 5 * lag_ticks or scene.nodes["b"].cells(COUNT.id).values[0] == scene.sent
+
+
+def test_excess_is_shed_unrun_while_the_route_to_the_standby_is_slow():
+    scene, in_flight = Scene(stateful(1, "b")), deque()
+    for mark in (0, 0, 0, EXCESS):
+        send_past_the_route(scene, mark)
+        tick_with_a_slow_route(scene, in_flight, 4)
+    for _ in range(3 * OVERDUE_TICKS):
+        tick_with_a_slow_route(scene, in_flight, 4)
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 3, "over_demand": 1}
+    assert not scene.nodes["b"].needs_tick
+    send_past_the_route(scene, EXCESS)
+    scene.run()
+    assert len(scene.delivered) == 4
+
+
+@pytest.mark.parametrize("running", "bd")
+def test_a_holder_that_later_routes_leave_out_runs_no_more_for_a_rack_that_has_not_flipped(running):
+    scene, graph = Scene(stateful(1, "b")), Graph(2, registers=(COUNT,))
+    other = "d" if running == "b" else "b"
+    fence(scene, other)
+    send(scene, 10)
+    wake(scene, other)
+    retry(scene)
+    graph.add(other, Run(0, 1))
+    scene.prepare(graph.routes())
+    scene.nodes["east"].commit("tenant", (1, 2), frozenset({"west"}))
+    scene.pump("east")
+    scene.run()
+    send(scene, 10)
+    assert len(scene.delivered) == sum(scene.nodes[running].cells(COUNT.id).values.values()) == 10
+
+
+def test_an_owner_that_no_packet_can_reach_still_serves_controllers():
+    graph, outcomes = Graph(1, registers=(COUNT,)), []
+    graph.add("west", Ingress(1, (1.0,)), {0: ()})
+    graph.add("b", Run(0, 1))
+    graph.add("d", Run(0, 1, standby=True))
+    graph.stream("bd", Export((COUNT,)), (COUNT,))
+    scene = Scene(graph.routes())
+    for name in "bd":
+        scene.commit(name, "tenant", (1,))
+    scene.run()
+    assert scene.nodes["b"].owns(COUNT.id, 1)
+    scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+    scene.nodes["b"].when_safe(COUNT.id, 1, outcomes.append)
+    scene.pump("b")
+    scene.run()
+    assert outcomes == [True]
 
 
 @pytest.mark.parametrize("is_cut_off", [False, True])

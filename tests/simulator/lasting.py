@@ -20,8 +20,8 @@ class LastingWorld(ReturningWorld):
 
     def __init__(self, seed: int, log: Callable[[str], None] | None, setting: tenants.Setting) -> None:
         super().__init__(seed, log, setting)
-        # The registers for whose cells flows have waited, each with the count that those had.
-        self._out_of_reach: dict[str, int] = {}
+        # The registers for whose cells flows have waited, with the count and the stamp that those had.
+        self._out_of_reach: dict[str, tuple[int, int]] = {}
 
     def run(self) -> None:
         self._pass(self.rng.uniform(3, 6), self.storm)
@@ -41,10 +41,12 @@ class LastingWorld(ReturningWorld):
             else:
                 self.wiring.start(name)
         self.come_to_rest()
-        for register, count in self._out_of_reach.items():
+        for register, (count, writes) in self._out_of_reach.items():
             machines = [self.wiring.processes[name].machine for name in self._with_the_cells(register)]
             counts = [machine.cells(register).values.get("packets", 0) for machine in machines]
-            are_kept = min(counts, default=0) >= count
+            are_kept = min(counts, default=0) >= count and all(
+                each.stamp(register)[1] >= writes for each in machines
+            )
             expect(are_kept, NO_DROPS, f"flows waited for the cells of {register}, and then did without")
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=self.endpoints_died)
 
@@ -135,7 +137,9 @@ class LastingWorld(ReturningWorld):
     def _has_cells(self, release: Release, island: set[str]) -> bool:
         for register in (each.id for segment in release.chain.segments for each in segment.registers):
             if (holders := self._with_the_cells(register)) and island.isdisjoint(holders):
-                cells = [self.wiring.processes[name].machine.cells(register) for name in holders]
-                self._out_of_reach[register] = min(each.values.get("packets", 0) for each in cells)
+                self._out_of_reach[register] = min(
+                    (each.cells(register).values.get("packets", 0), each.stamp(register)[1])
+                    for each in (self.wiring.processes[name].machine for name in holders)
+                )
                 return False
         return True

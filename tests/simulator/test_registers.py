@@ -81,7 +81,7 @@ class PausingWorld(World):
             self.tick(lambda: None)
 
 
-@pytest.mark.parametrize("first", range(0, 60, 10))
+@pytest.mark.parametrize("first", [*range(0, 60, 10), 100, 110])
 def test_no_pause_cut_or_stop_costs_a_write(first):
     for seed in range(first, first + 10):
         try:

@@ -53,9 +53,8 @@ from tasuki.wire.directory import Directory, NodeAddresses
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
-# Under load, packets wait about this long for their writes to be exported. Each export wakes Python on its
-# whole route, and to find the changes takes time with a register's size. That may have a tenth of a core.
-EXPORT_S, _EXPORTING_SHARE = 0.01, 0.1
+# To find a register's changes takes time with its size. Exports between ticks may have this share of a core.
+_EXPORTING_SHARE = 0.1
 _LONGEST_WAIT_FOR_A_RECEIPT_S = 2.0
 _GOODBYE_POLL_S = _REST_S = 0.002
 _LONGEST_FLUSH_S = 1.0
@@ -445,6 +444,8 @@ class Node:
             for kind, subject, body in upcalls:
                 if kind <= Upcall.SEGMENT_RAN:
                     self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
+                elif kind == Upcall.STOOD_STILL:
+                    self._machine.note_standstill()
                 elif kind == Upcall.OVERLOADED:
                     self._report_overload(body, subject / 1000)
                 elif kind == Upcall.UNREACHABLE and self._hosts:
@@ -522,7 +523,8 @@ class Node:
     def _export(self) -> None:
         started_s = time.thread_time()
         self._machine.export()
-        rest_s = max(EXPORT_S, (time.thread_time() - started_s) / _EXPORTING_SHARE)
+        spent_s = time.thread_time() - started_s
+        rest_s = max(self._load.export_interval_s(time.monotonic()), spent_s / _EXPORTING_SHARE)
         self._next_export = self._loop.call_later(min(rest_s, TICK_S), self._end_rest_from_exports)
 
     def _end_rest_from_exports(self) -> None:

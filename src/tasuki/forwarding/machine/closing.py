@@ -202,6 +202,14 @@ class Closing:
             self.note_use(vertex, {})
         self.receipts.stamp(vertex.gate for vertex in ran if vertex.gate)
 
+    def doubt_standbys(self, generation: Generation) -> None:
+        """Has the owners run nothing more until their standbys have answered."""
+        self.account()
+        for gate in dict.fromkeys(generation.gates.values()):
+            if gate.has_begun and not gate.is_open and any(run.is_open for run in gate.runs):
+                self.export(self._registers.raise_stamps(gate.registers, generation))
+                self.receipts.doubt(gate)
+
     def review_gate(self, gate: Gate) -> None:
         if self.receipts.is_out_of_date(gate):
             self.account()
@@ -281,7 +289,7 @@ class Closing:
         """
         is_running = not (vertex.holding or vertex.lacks_cells)
         is_overdue = vertex.gate is not None and vertex.gate.is_overdue
-        if is_running and (is_overdue or self._registers.may_have_a_rival(vertex)):
+        if is_running and (is_overdue or self._must_stop(vertex)):
             self.account()
             vertex.holding = True
             self._traffic.open(vertex)
@@ -289,7 +297,7 @@ class Closing:
         if not (vertex.lacks_cells or (vertex.holding and is_due)):
             return
         lacks_cells = self._registers.lacks_cells(vertex, standby=run.standby)
-        lacks_cells = lacks_cells or self._registers.may_have_a_rival(vertex)
+        lacks_cells = lacks_cells or self._must_stop(vertex)
         if lacks_cells != vertex.lacks_cells:
             if not lacks_cells:
                 self._traffic.hold_again(vertex)
@@ -300,6 +308,12 @@ class Closing:
             if vertex.gate:
                 self.review_gate(vertex.gate)
             self.changed = True
+
+    def _must_stop(self, run: Vertex) -> bool:
+        """Whether the other holder may be running, in this generation or in a later one."""
+        if run.gate and not run.is_deposed and self.receipts.is_replaced(run.gate):
+            return True
+        return self._registers.is_left_out(run) or self._registers.may_have_a_rival(run)
 
     def may_claim(self, generation: Generation, segment: int) -> bool:
         """Whether a standby that has been sent packets could run them. If not, its owner must stay one."""
@@ -341,8 +355,12 @@ class Closing:
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
-        if vertex.holding and vertex.is_owner and not vertex.generation.superseded:
-            return  # Even if no packet can come, it has yet to confirm its cells and pass them on.
+        if (
+            vertex.is_owner
+            and not vertex.generation.superseded
+            and (vertex.holding or not vertex.entry.sources)
+        ):
+            return  # Even if no packet can come, it has to confirm its cells, and to serve controllers.
         if self._may_yet_send(vertex):
             self.behind_packets[vertex] = None
         else:

@@ -372,6 +372,11 @@ class NodeMachine:
         for generation in self._generations.values():
             self._standbys.announce(generation)
 
+    def note_standstill(self) -> None:
+        """The node has not run for so long that a standby may have taken over. Its backlog must wait."""
+        for generation in self._generations.values():
+            self._closing.doubt_standbys(generation)
+
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
         if self._closing.receipts.needs_export:

@@ -40,6 +40,7 @@ class Lot:
     stamps: dict[str, Stamp]
     pieces: list[Batch]
     on_outcome: Callable[[bool], None] | None = None
+    is_urgent: bool = False
     ticks: int = 0
 
 
@@ -48,7 +49,7 @@ class Gate:
     """Where the packets of an owner's `runs` wait for its standby. See `receipts.py`.
 
     Packets with stamps up to `left_without_receipt` may have left while it was open, or in an earlier
-    generation.
+    generation. `lag_ticks` is how long receipts have lately taken.
     """
 
     runs: list["Vertex"]
@@ -59,6 +60,8 @@ class Gate:
     lots: deque[Lot] = field(default_factory=deque)
     is_open: bool = False
     is_overdue: bool = False
+    is_slow: bool = False
+    lag_ticks: int = 0
 
     @property
     def has_begun(self) -> bool:

@@ -8,12 +8,13 @@ before it. So whoever takes over has the writes of every packet that has left.
 The gate is open while the owner may go on alone (see `standbys.py`), and it has then said that it is `Ahead`.
 Packets whose writes another holder has overtaken are dropped, as if they had been on the link that died.
 Those are few, since an owner whose receipts are overdue runs no more, and holds its packets unrun.
+So does one that has stood still, until a new receipt has come.
 """
 
 import enum
 from collections.abc import Callable, Iterable, Iterator
 
-from tasuki.forwarding.entries import Hop, Import
+from tasuki.forwarding.entries import Export, Hop, Import
 from tasuki.forwarding.machine.generation import Gate, Generation, Lot, Vertex
 from tasuki.forwarding.machine.registers import UNUSED, Registers
 from tasuki.forwarding.machine.traffic import Traffic
@@ -21,6 +22,10 @@ from tasuki.forwarding.messages import Receipt, Stamp
 
 # With the time to the first export, that is well within the second in which a failure may cost packets.
 OVERDUE_TICKS = 6
+# A route that is slow, and not dead, must not stop its owner. So twice its recent lag is allowed on top.
+_MOST_LAG_TICKS = 60
+# From this lag on, excess is shed unrun. Its writes would hold up the receipts for all other packets.
+_SLOW_TICKS = 2
 
 
 class _Outlook(enum.IntEnum):
@@ -38,6 +43,7 @@ class Receipts:
     def __init__(self, traffic: Traffic, registers: Registers) -> None:
         self.stirred: dict[Gate, None] = {}
         self.due: dict[Vertex, None] = {}
+        self._lagging: dict[Gate, None] = {}
         self._traffic = traffic
         self._registers = registers
 
@@ -90,24 +96,36 @@ class Receipts:
         self._traffic.busy_gates[gate] = None
         self.let_out(gate)
 
+    def doubt(self, gate: Gate) -> None:
+        """Makes a gate overdue until its present stamps, which must be new, have a receipt."""
+        gate.lots.append(Lot(self._stamps(gate), [], is_urgent=True))
+        self._traffic.busy_gates[gate] = None
+        self.let_out(gate)
+
     def tick(self) -> None:
-        for gate in self._traffic.busy_gates:
+        for gate in list(self._lagging | self._traffic.busy_gates):
             for lot in gate.lots:
                 lot.ticks += 1
+            gate.lag_ticks = max(gate.lag_ticks - 1, 0)
+            if not gate.lag_ticks:
+                self._lagging.pop(gate, None)
             self._note_lateness(gate, self._outlook(gate))
 
     @property
     def needs_tick(self) -> bool:
-        return any(gate.unstamped or gate.lots[0].ticks < OVERDUE_TICKS for gate in self._traffic.busy_gates)
+        gates = self._traffic.busy_gates
+        return bool(self._lagging) or any(gate.unstamped or not _is_late(gate) for gate in gates)
+
+    def is_replaced(self, gate: Gate) -> bool:
+        """Whether what its owner runs from now on could only be dropped."""
+        return gate.has_begun and self._outlook(gate) is _Outlook.OVERTAKEN
 
     def review(self, gate: Gate) -> None:
         """Opens or shuts a gate, as its routes are now. All that the loop has done must be accounted for."""
         if self.is_out_of_date(gate):
             gate.is_open = not gate.is_open
             gate.left_without_receipt = self._stamps(gate)
-            for run in gate.runs:
-                if run.is_open:
-                    self._traffic.open(run)
+            self._set_rules(gate)
 
     def is_out_of_date(self, gate: Gate) -> bool:
         return gate.has_begun and gate.is_open != (self._outlook(gate) is _Outlook.ALONE)
@@ -122,7 +140,9 @@ class Receipts:
             is_safe = gate.is_open or all(_covers(gate, each, stamps[each]) for each in gate.registers)
             if not is_safe and outlook is not _Outlook.OVERTAKEN:
                 break
-            self._end(gate.lots.popleft(), is_safe=is_safe)
+            self._end(lot := gate.lots.popleft(), is_safe=is_safe)
+            if lot.ticks > max(gate.lag_ticks, _SLOW_TICKS - 1) and not gate.is_open:
+                gate.lag_ticks, self._lagging[gate] = min(lot.ticks, _MOST_LAG_TICKS), None
             if any(_has_finished(run) for run in gate.runs):
                 self.stirred[gate] = None
         self._note_lateness(gate, outlook)
@@ -135,6 +155,7 @@ class Receipts:
         for gate in generation.gates.values():
             self._traffic.busy_gates.pop(gate, None)
             self.stirred.pop(gate, None)
+            self._lagging.pop(gate, None)
             while gate.lots:
                 self._end(gate.lots.popleft(), is_safe=False)
         generation.gates.clear()
@@ -146,10 +167,17 @@ class Receipts:
 
     def _note_lateness(self, gate: Gate, outlook: _Outlook) -> None:
         """An owner that is cut off has its own way to wait, of which the leader hears."""
-        is_late = bool(gate.lots) and gate.lots[0].ticks >= OVERDUE_TICKS
-        if gate.is_overdue != (is_late and outlook is _Outlook.IN_TOUCH):
+        if gate.is_overdue != (_is_late(gate) and outlook is _Outlook.IN_TOUCH):
             gate.is_overdue = not gate.is_overdue
             self.stirred[gate] = None
+        if gate.is_slow != (max(gate.lag_ticks, gate.lots[0].ticks if gate.lots else 0) >= _SLOW_TICKS):
+            gate.is_slow = not gate.is_slow
+            self._set_rules(gate)
+
+    def _set_rules(self, gate: Gate) -> None:
+        for run in gate.runs:
+            if run.is_open:
+                self._traffic.open(run)
 
     def _stamps(self, gate: Gate) -> dict[str, Stamp]:
         return {register_id: self._registers.stamp(register_id) for register_id in gate.registers}
@@ -170,23 +198,26 @@ class Receipts:
                 yield _Outlook.IN_TOUCH
             elif run.is_deposed:
                 yield _Outlook.OVERTAKEN
-            elif not self._registers.may_have_a_rival(run):
-                yield _Outlook.ALONE
-            elif not is_ending:
-                yield _Outlook.CUT_OFF
+            elif is_ending:
+                yield _Outlook.ALONE if self._goes_on(register_id, run) else _Outlook.OVERTAKEN
             else:
-                yield _Outlook.ALONE if self._stays_the_owner(register_id, generation) else _Outlook.OVERTAKEN
+                yield _Outlook.CUT_OFF if self._registers.may_have_a_rival(run) else _Outlook.ALONE
 
-    def _stays_the_owner(self, register_id: str, generation: Generation) -> bool:
-        """Whether later generations go on with this node's cells, and give it no others."""
-        later = [
-            user
-            for user in self._registers.users_of(register_id)
-            if user.generation.awake and user.generation.number > generation.number
-        ]
-        return any(user.is_owner for user in later) and not any(
-            isinstance(user.entry.action, Import) for user in later
-        )
+    def _goes_on(self, register_id: str, run: Vertex) -> bool:
+        """Whether later generations go on with this node's cells.
+
+        A superseded generation can have packets for long, from a rack that the leader took for silent.
+        """
+        later = self._registers.later_users(register_id, run.generation)
+        if not self._registers.may_have_a_rival(run):
+            return any(user.is_owner or isinstance(user.entry.action, Export) for user in later)
+        has_imports = any(isinstance(user.entry.action, Import) for user in later)
+        return any(user.is_owner for user in later) and not has_imports
+
+
+def _is_late(gate: Gate) -> bool:
+    patience_ticks = OVERDUE_TICKS + 2 * gate.lag_ticks
+    return any(lot.is_urgent or lot.ticks >= patience_ticks for lot in gate.lots)
 
 
 def _has_finished(run: Vertex) -> bool:

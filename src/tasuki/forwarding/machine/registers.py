@@ -157,8 +157,12 @@ class Registers:
         array = self._arrays.get(register_id)
         return array.stamp if array else UNUSED
 
-    def users_of(self, register_id: str) -> list[Vertex]:
-        return self._arrays[register_id].users
+    def later_users(self, register_id: str, generation: Generation) -> list[Vertex]:
+        """Lists the entries of later generations that are committed, and name a register."""
+        users = self._arrays[register_id].users
+        return [
+            user for user in users if user.generation.awake and user.generation.number > generation.number
+        ]
 
     def user_of(self, register_id: str, generation: int) -> Vertex | None:
         """A `Run` of this generation that would run a packet on these cells now, if there is one."""
@@ -231,7 +235,16 @@ class Registers:
             is_short = array.register.id in broken or (standby and (has_missed or array.stamp <= RESTORED))
             if is_short and array.register.id not in generation.confirmed:
                 return True
-        return any(register.id in generation.behind for register in run.registers)
+        return self.is_left_out(run) or any(register.id in generation.behind for register in run.registers)
+
+    def _is_carried_on(self, array: _Array, generation: Generation) -> bool:
+        """Whether later routes have a use for these cells. If not, another holder may be running by now."""
+        return is_added(array.register.name) or bool(self.later_users(array.register.id, generation))
+
+    def is_left_out(self, run: Vertex) -> bool:
+        """Whether this is a standby's `Run`, and later routes do without its cells."""
+        arrays = self._arrays_of(run) if run.generation.superseded and not run.is_owner else ()
+        return not all(self._is_carried_on(array, run.generation) for array in arrays)
 
     def may_have_a_rival(self, run: Vertex) -> bool:
         """Whether a `Run` must not go on, since the other holder may be running. See `standbys.py`.
@@ -318,6 +331,13 @@ class Registers:
                 yield from array.updates(changes, new, replace=False)
             elif changes or new:
                 array.has_strayed = True
+
+    def raise_stamps(self, register_ids: Iterable[str], generation: Generation) -> Iterator[Update]:
+        """Has an owner export although it has no changes, so that it gets a new receipt."""
+        for array in (self._arrays[register_id] for register_id in register_ids):
+            if array.stamp[0] == 2 * generation.number:
+                array.stamp = (array.stamp[0], array.stamp[1] + 1)
+                yield from array.updates(b"", (), replace=False)
 
     def exports_in_use(self, register_id: str, generation: Generation) -> list[Vertex]:
         """Lists the routes by which an owner sends its standby the cells, broken or not."""

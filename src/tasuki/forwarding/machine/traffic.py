@@ -204,7 +204,8 @@ class Traffic:
                     action.in_port,
                     allowance,
                     may_defer=True,
-                    sheds_excess=vertex.deferred_s > MOST_EXCESS_S,
+                    sheds_excess=vertex.deferred_s > MOST_EXCESS_S
+                    or bool(vertex.gate and vertex.gate.is_slow),
                     large_bytes=_large_bytes(vertex, action),
                 )
             self.loop.set_rule(vertex.tag, rule)
