@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki import p4
-from tasuki.client.changes import changes, changes_from_live
+from tasuki.client.changes import changes, changes_between, changes_from_live
+from tests.support import externs
 from tests.support.cluster import deployment
 from tests.support.programs import samples
 
@@ -82,3 +83,26 @@ def test_presets_of_0_are_a_change_from_none(keys):
     )
     assert "presets of ingress.latest" in planned(deployment(100), zeroed)
     assert planned(zeroed, zeroed) == []
+
+
+def test_a_meters_unit_and_a_digests_fields_are_compared():
+    old, new = (deployment(100, program=json.loads(externs.PROGRAM), entries=None) for _ in range(2))
+    meter, digest = new["program"]["meter_arrays"][0], new["program"]["learn_lists"][0]
+    meter["type"] = "packets" if meter["type"] == "bytes" else "bytes"
+    digest["elements"].reverse()
+    assert [each.subject for each in changes(old, new)] == [
+        f"meter {meter['name']}",
+        f"digest {digest['name']}",
+    ]
+
+
+def test_a_version_that_keeps_entries_is_not_said_to_remove_them():
+    documents = [with_program(RULES, entries={"table_entries": [rule(1)]}), with_program(RULES)]
+    documents.insert(1, with_program(RULES) | {"keep_entries": True})
+    documents.append(documents[1])
+    client = SimpleNamespace(
+        versions=lambda _: [SimpleNamespace(number=number) for number in range(1, 5)],
+        document=lambda _, number, **__: json.dumps(documents[number - 1]).encode(),
+    )
+    assert not changes_between(client, "app", 1, 2)
+    assert [each.sign for each in changes_between(client, "app", 1, 4)] == ["-"]

@@ -29,6 +29,7 @@ _TABLE_PARTS = {
     "has_idle_timeouts": "idle time-outs",
 }
 _AMONG_THE_ROWS = ("multicast_group_entries", "clone_session_entries")
+_CONFIGS_AMONG_THE_ROWS = ("digest_entries", "meter_entries")
 _PROGRAM_PARTS = ("headers", "parser", "deparser", "checksums", "stacks", "errors", "aliases")
 
 
@@ -68,6 +69,21 @@ def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
     return found
 
 
+def changes_between(client: Client, name: str, old: int, new: int) -> list[Change]:
+    """List the differences between two versions. No row is removed by versions that all keep entries."""
+
+    def document(number: int) -> Document:
+        read: Document = msgspec.json.decode(client.document(name, number, with_kept_settings=True))
+        return read
+
+    before, after = document(old), document(new)
+    keeps_entries = old < new and bool(after.get("keep_entries"))
+    if keeps_entries:
+        kept = {version.number for version in client.versions(name)}
+        keeps_entries = all(n in kept and document(n).get("keep_entries") for n in range(old + 1, new))
+    return changes(before, after, keeps_entries=keeps_entries)
+
+
 def changes(
     old: Document, new: Document, *, keeps_entries: bool = False, old_rows: list[api.Row] | None = None
 ) -> list[Change]:
@@ -82,6 +98,8 @@ def changes(
     if old_rows is not None:
         old_file = {key: part for key, part in old_file.items() if key not in _AMONG_THE_ROWS}
         old_file["table_entries"] = old_rows
+        for key in _CONFIGS_AMONG_THE_ROWS:
+            old_file[key] = [{**entry, "config": None} for entry in old_file.get(key, ())]
     before, after = p4.load_entries(old_file, programs[0]), p4.load_entries(new.get("entries"), programs[1])
     if keeps_entries:
         added_tables = programs[1].tables().keys() - programs[0].tables().keys()
@@ -92,6 +110,7 @@ def changes(
         settings[1] = settings[0].overridden_by(settings[1])
     return [
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
+        *_of_externs(*(p4.load_externs(msgspec.json.encode(each["program"])) for each in (old, new))),
         *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
         *_of_entries(before, after),
         *_of_settings(*settings),
@@ -134,6 +153,16 @@ def _of_programs(old: p4.Program, new: p4.Program) -> Iterator[Change]:
     for part in ("ingress", "egress"):
         if _outline(getattr(old, part)) != _outline(getattr(new, part)):
             yield Change("~", part, "its control flow, or statements outside tables")
+
+
+def _of_externs(old: p4.Externs, new: p4.Externs) -> Iterator[Change]:
+    """Compare what a program that is loaded with no entries has lost: units, and what digests send."""
+    for name in sorted(old.meters.keys() & new.meters.keys()):
+        if found := _values_of("type")(old.meters[name], new.meters[name]):
+            yield Change("~", f"meter {name}", ", ".join(found))
+    for name in sorted(old.digests.keys() & new.digests.keys()):
+        if old.digests[name].elements != new.digests[name].elements:
+            yield Change("~", f"digest {name}", "other fields")
 
 
 def _named_tables(program: p4.Program) -> dict[str, p4.Table]:

@@ -81,17 +81,11 @@ def diff(
       tasuki rollout diff firewall
       tasuki rollout diff firewall 1 3
     """
-    import json
-
     from tasuki.cli import display
-    from tasuki.client.changes import changes
+    from tasuki.client.changes import changes_between
 
     new = new or session.client.deployment(name).version
-    before, after = (
-        json.loads(session.client.document(name, each, with_kept_settings=True))
-        for each in (old or new - 1, new)
-    )
-    session.show(changes(before, after), display.differences)
+    session.show(changes_between(session.client, name, old or new - 1, new), display.differences)
 
 
 @app.command()
