@@ -1,12 +1,13 @@
 """A write that a switch cannot apply keeps its own deployment where it is, and leaves no other waiting."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 from structlog.testing import capture_logs
 
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.forwarding.feeds import take_feed
-from tasuki.rollout import hosts_of, intent
+from tasuki.rollout import Stage, hosts_of, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
 from tests.simulator.writes import Replica, WritingWorld
@@ -84,3 +85,19 @@ def test_anothers_edit_goes_live_on_other_switches():
     cluster.until(lambda: cluster.leader.state.pending("a"))
     cluster.is_slow = False
     cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=60)
+
+
+def test_a_first_write_does_not_wait_for_routes_that_a_busy_switch_has_yet_to_take():
+    cluster = Failing()
+    cluster.deploy("a", "xy")
+    serving = cluster.leader.state.current("a")
+    ask_for(cluster, "m", [serving.hosts[0][0]])
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")
+    feeding, situation = cluster.leader.writer.deployment("a").feeding, cluster.situation
+    current = cluster.leader.state.current("a")
+    untaken = replace(serving, number=current.number + 100, stage=Stage.PENDING, release=current.release)
+    cluster.leader.writer.deployment("a").follow = lambda *_: None
+    feeding.follow(situation, [current, untaken])
+    cluster.leader.write("a", {("repeated", 0): 1})
+    cluster.until(lambda: not cluster.leader.asked, within_s=5)
+    assert feeding.lagging == [untaken.number]

@@ -8,6 +8,7 @@ Three rules give each packet all the writes up to one revision, and none after:
    still enter, or may be about to. Nobody gives up on a silent host: the planner replaces its generation.
 3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
    until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
+   One that a log's first write overtakes lags too, unless the planner may already have seen it as ready.
 
 A new leader first asks the hosts that it inherits which revision they have. If one has more than the store,
 then the store is an old copy, and a new write would take a revision that the switches pass over.
@@ -65,6 +66,8 @@ class _Audience:
     joined_at: int | None
     is_lagging: bool
     is_inherited: bool
+    may_be_committed: bool = False
+    """All its hosts have held it, in some situation that the planner may be acting on."""
     firsts: list[_Host] = field(init=False)
     laters: list[_Host] = field(init=False)
 
@@ -141,6 +144,12 @@ class Feeding:
             if release and generation.number not in self._shut:
                 audience = known.get(generation.number) or self._audience(generation, release.build.lineage)
                 self._audiences[generation.number] = audience
+                audience.may_be_committed = (
+                    audience.may_be_committed
+                    or generation.stage is not Stage.PENDING
+                    or not committed  # Then it is not followed through every report.
+                    or all(situation.progress(host.node, generation) for host in audience.hosts.values())
+                )
         self.is_idle &= known.keys() == self._audiences.keys()
         self._has_followed = True
 
@@ -160,6 +169,8 @@ class Feeding:
         self.revision = revision
         for audience in self._audiences.values():
             record = records.get(audience.lineage)
+            if record and not audience.may_be_committed and not audience.is_lagging:
+                audience.is_lagging, audience.joined_at = True, None
             changed = tables_in(record) if record else set()
             for host in audience.hosts.values():
                 if not changed.isdisjoint(host.tables):
