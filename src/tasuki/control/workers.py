@@ -75,9 +75,9 @@ class Workers:
         self._alive: Counter[Kind] = Counter()
         self._idle: dict[Kind, list[_Member]] = defaultdict(list)
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._splitting = asyncio.Semaphore(self.splitters)
+        self._splitting = {is_urgent: asyncio.Semaphore(self.splitters) for is_urgent in (False, True)}
         self._placing = asyncio.Semaphore(self._placers)
-        self._shares: dict[str, asyncio.Semaphore] = defaultdict(
+        self._shares: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
         )
         self._prompt_tenants: set[str] = set()
@@ -110,11 +110,13 @@ class Workers:
 
     # Jobs
 
-    async def run(self, job: Callable[[], Result], tenant: str | None, *, is_long: bool = False) -> Result:
+    async def run(
+        self, job: Callable[[], Result], tenant: str | None, *, is_long: bool = False, is_urgent: bool = False
+    ) -> Result:
         """Run a picklable job in a splitter. A tenant gets a quarter at most; None is the operator.
 
         It gets one that does not yield to packets if there is one idle, unless the job `is_long`, or the
-        tenant has such a one already.
+        tenant has such a one already. Jobs that packets wait for are urgent, and have turns of their own.
         """
 
         async def split() -> Result:
@@ -128,8 +130,8 @@ class Workers:
             finally:
                 self._prompt_tenants -= tenants
 
-        async with contextlib.nullcontext() if tenant is None else self._shares[tenant]:
-            return await self._in_turn("split", self._splitting, split)
+        share = [] if tenant is None else [self._shares[tenant, is_urgent]]
+        return await self._in_turn("split", [*share, self._splitting[is_urgent]], split)
 
     async def work_on(self, job: SituationJob) -> Any:
         """Run a job in a placer, on its mirror of the situation."""
@@ -137,7 +139,7 @@ class Workers:
         async def place() -> Any:
             return await self._run_on_mirror(self._take("place"), job)
 
-        return await (place() if job.is_the_planners else self._in_turn("place", self._placing, place))
+        return await (place() if job.is_the_planners else self._in_turn("place", [self._placing], place))
 
     def refresh_a_mirror(self, situation: Situation) -> None:
         """Bring the longest idle placer up to date, so that a burst finds none of them far behind."""
@@ -170,7 +172,7 @@ class Workers:
         return {name: routing for answer in answers for name, routing in answer.items()}
 
     async def _in_turn(
-        self, name: str, turn: asyncio.Semaphore, work: Callable[[], Awaitable[Result]]
+        self, name: str, turns: list[asyncio.Semaphore], work: Callable[[], Awaitable[Result]]
     ) -> Result:
         async def timed() -> Result:
             began_s = time.monotonic()
@@ -178,10 +180,13 @@ class Workers:
             log.info("solved", job=name, took_s=round(time.monotonic() - began_s, 3))
             return result
 
-        await turn.acquire()
-        job = self._background(timed())
-        # The worker and the turn stay taken until the job has ended, even if its caller gives up.
-        job.add_done_callback(lambda _: turn.release())
+        with contextlib.ExitStack() as taken:
+            for turn in turns:
+                await turn.acquire()
+                taken.callback(turn.release)
+            job, held = self._background(timed()), taken.pop_all()
+        # The worker and the turns stay taken until the job has ended, even if its caller gives up.
+        job.add_done_callback(lambda _: held.close())
         if self._is_closed:
             job.cancel()
         await asyncio.wait([job])
