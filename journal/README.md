@@ -152,10 +152,13 @@ Some of these name a part that is still open.
 - [A count was answered OK and not set](bug-a-count-was-not-set-beside-a-failed-insert.md)
 - [A counter was read as 0, and a confirmed reset was undone, while a switch was paused](bug-counter-read-without-silent-copy.md)
 - [A dead owner kept stranded flows dark](bug-a-dead-owner-kept-stranded-flows-dark.md)
+- [A dead primary's pipeline wiped its successor's writes](bug-a-dead-primarys-pipeline-wiped-its-successors-writes.md)
 - [A dead rack leaked a generation's route entries](bug-a-dead-rack-leaked-route-entries.md)
 - [A dead rack stopped every edit](bug-a-dead-rack-stopped-every-edit.md)
 - [A dead stream to a switch was not noticed while datagrams got through](bug-a-dead-stream-was-never-noticed.md)
 - [A delete during a pause removed a const entry](bug-a-paused-delete-removed-a-const-entry.md)
+- [A deployment's first write waited for another tenant's rollout](bug-a-first-write-waited-for-anothers-banks.md)
+- [A digest list mixed two versions' digests](bug-a-digest-list-mixed-two-versions.md)
 - [A direct meter's reset during a pause failed, and was applied](bug-a-meters-reset-in-a-pause-failed-and-applied.md)
 - [A drain never ended if no packet could reach the register's new owner](bug-unreachable-owner-never-confirms.md)
 - [A drain never tried the split that would fit](bug-a-drain-never-tried-a-smaller-split.md)
@@ -237,8 +240,10 @@ Some of these name a part that is still open.
 - [A register could not be read while no packet could reach it](bug-a-register-with-no-flows-had-no-owner.md)
 - [A register that was only declared was read as 0](bug-an-unused-register-was-read-as-0.md)
 - [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)
+- [A rejected batch made every later leader hold writes of cells for 35 s](bug-a-rejected-batch-stalled-every-later-leader.md)
 - [A relay held too much, and could stop a controller that only sends](bug-a-relay-held-too-many-packets.md)
 - [A release that was stuck was split again only once](bug-a-stuck-release-was-split-again-only-once.md)
+- [A removed port stayed up over gNMI](bug-a-removed-port-stayed-up.md)
 - [A repair took the route entries of the next generation](bug-a-repair-took-the-next-generations-entries.md)
 - [A repeat of what had been applied got 422](bug-a-repeat-was-turned-down.md)
 - [A repeated commit ended a later pause](bug-a-repeated-commit-ended-a-pause.md)
@@ -297,6 +302,7 @@ Some of these name a part that is still open.
 - [A switch with no links kept its copies](bug-a-switch-with-no-links-kept-its-copies.md)
 - [A switch's loader kept its sockets, so the switch could not restart](bug-a-loader-kept-its-switchs-sockets.md)
 - [A table with a direct meter could not shrink round its rows](bug-a-metered-table-could-not-shrink.md)
+- [A tenant that cancelled its calls took every solver](bug-cancelled-calls-took-every-solver.md)
 - [A tenant that was added again was given its predecessor's answer to a write](bug-tenant-inherited-write-receipts.md)
 - [A tenant who kept editing held a drain](bug-a-tenant-who-kept-editing-held-a-drain.md)
 - [A tenant's P4Info multiplied the leader's work, and deposed it](bug-a-p4info-multiplied-the-leaders-work.md)
@@ -304,6 +310,7 @@ Some of these name a part that is still open.
 - [A test of collection raced the news of a death](bug-a-test-of-collection-raced-the-news-of-a-death.md)
 - [A trace answered 503 when a flip overtook it](bug-a-trace-failed-when-a-flip-overtook-it.md)
 - [A value set could not be emptied](bug-a-value-set-could-not-be-emptied.md)
+- [A value set's write was answered with an error, and took effect](bug-a-failed-value-set-write-took-effect.md)
 - [A version that only declared a register made it forget its presets](bug-an-unused-register-forgot-its-presets.md)
 - [A version took traffic before its machine code was ready](bug-a-version-took-traffic-as-bytecode.md)
 - [A version was live before a rack could know its port](bug-live-before-a-rack-knew-its-port.md)
@@ -355,6 +362,8 @@ Some of these name a part that is still open.
 - [An undo discarded every write once a meter had rates](bug-an-undo-dropped-a-controllers-rows.md)
 - [An undo lost a write that raced it](bug-an-undo-lost-a-racing-write.md)
 - [An undo to a first version with `keep_entries` kept the bad version's entries](bug-an-undo-to-a-first-version-kept-bad-entries.md)
+- [An undo to a saved version kept the old counts and registers](bug-an-undo-to-a-saved-version-kept-old-counts.md)
+- [An undo to a version for which 0.3.0 had kept entries lost them](bug-an-undo-lost-rows-that-0.3.0-had-kept.md)
 - [An undo to a version with keep_entries was refused, or undid no entries](bug-a-kept-version-had-no-entries-to-go-back-to.md)
 - [An upgrade dropped packets that had a path](bug-upgrade-drops-packets.md)
 - [An upgrade ended a register's last holder before its successor had the cells](bug-an-upgrade-ended-a-registers-keeper.md)
@@ -386,6 +395,7 @@ Some of these name a part that is still open.
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
 - [Idle rows with many keys held up a neighbour's writes](bug-idle-rows-stalled-the-leader.md)
+- [Idle time-outs that nobody read filled the leader](bug-unread-notifications-filled-the-leader.md)
 - [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)
 - [In a partition, owner and standby both ran](bug-both-holders-ran-in-a-partition.md)
 - [Listed rows did not come in the order in which they win](bug-listed-rows-changed-their-order.md)
@@ -418,6 +428,7 @@ Some of these name a part that is still open.
 - [Over P4Runtime, an entry for a masked key never matched](bug-a-masked-key-never-matched.md)
 - [Packet-ins expired while no leader fetched them](bug-packet-ins-expire-between-two-terms.md)
 - [Packet-ins on their way to a controller were lost uncounted](bug-packet-ins-on-their-way-are-lost-uncounted.md)
+- [Packet-ins waited behind compilations](bug-packet-ins-waited-behind-compilations.md)
 - [Packet-outs that repeated a field held up a neighbour's writes](bug-packet-outs-stalled-the-leader.md)
 - [Packet-outs vanished when the leader changed](bug-packet-outs-vanished-with-the-leader.md)
 - [Packets that waited on a switch were passed by later ones](bug-a-fence-in-a-flip-reorders-a-flow.md)
@@ -468,6 +479,7 @@ Some of these name a part that is still open.
 - [What served was not rebuilt behind a stuck edit](bug-what-served-waited-for-a-stalled-edit.md)
 - [What was sent between a stop and a deployment's new routes was counted against nobody](bug-drops-before-a-start-had-no-owner.md)
 - [While `tasuki up` still counted as starting, one signal or one death lost every register](bug-a-signal-during-the-start-lost-registers.md)
+- [Wide digests held up the leader](bug-wide-digests-stalled-the-leader.md)
 - [With `copies: 1`, one crash emptied a register](bug-one-copy-crash-emptied-registers.md)
 - [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
 - [With no leader, one dead relay ended a register's replication](bug-a-dead-relay-ended-replication.md)
@@ -478,6 +490,7 @@ Some of these name a part that is still open.
 - [`VERIFY_AND_COMMIT` wiped what its own version had counted](bug-a-commit-wiped-its-own-counts.md)
 - [`VERIFY_AND_SAVE` and `COMMIT` kept registers and counters](bug-a-saved-config-kept-the-old-state.md)
 - [`apply --force` did not heal a damaged split or bank](bug-apply-does-not-heal.md)
+- [`plan` hid changes of meters and digests, and `rollout diff` called kept rows removed](bug-plan-and-diff-misreported-meters-digests-and-kept-rows.md)
 - [`plan` said "no change" of a preset of 0 that emptied a register](bug-plan-hid-a-preset-of-0.md)
 - [`plan` said "no change" of another `fan_out` or P4Info](bug-plan-hid-fan-out-and-p4info.md)
 - [`plan` said "no change" of edits that changed packets, or failed on a sound file](bug-plan-hides-changes.md)

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import httpx
 import pytest
+from finsy.proto import p4r
 
 from tasuki import p4
 from tasuki.control import entries
@@ -19,7 +20,8 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.inspection import arrays
 from tasuki.control.leader import Leader
-from tasuki.control.p4runtime import notifying
+from tasuki.control.p4runtime import notifying, streams
+from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.digests import digest
@@ -28,10 +30,10 @@ from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import CompileJob, State, intent
+from tasuki.rollout import CompileJob, State, intent, version_key
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
-from tasuki.writes import DeploymentWrites, Write, compact
+from tasuki.writes import DeploymentWrites, Repeatable, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
 from tasuki.writes.log import Head, Stored
 from tests.control.test_leader import ASLEEP
@@ -464,3 +466,52 @@ async def test_a_write_that_has_passed_its_trial_is_never_overtaken(app, monkeyp
         patch.setattr(entries, "time", SimpleNamespace(monotonic=lambda: next(hours), time=time.time))
         await app.leader.entries.write("app", insert, Write(()))
     assert not (await app.leader.entries.write("app", insert, Write((), claim="batch"))).rejections
+
+
+def switch_of(app) -> Switch:
+    context = SimpleNamespace(leader=app.leader, server=SimpleNamespace(leader=app.leader))
+    return Switch(context, app.leader.state.named("app"), 1, Controllers(), None)
+
+
+async def test_a_new_primary_is_told_only_after_the_edit_of_one_that_died(app, monkeypatch):
+    async def send(_call, _standing):
+        told_at.set_result(app.leader.state.named("app").version)
+
+    await app.put(PLAIN.keys())
+    edit = await app.begin(app.put(NO_OLD_RULE.keys()))
+    edit.cancel()
+    await asyncio.wait([edit])
+    told_at, controller = asyncio.Future(), streams.Controller(switch_of(app))
+    monkeypatch.setattr(streams.calls, "send", send)
+    controller.switch.controllers.arbiter.bid(controller, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
+    controller.tell_standing()
+    speaking = await app.let_in(controller.speak(None))
+    app.go_on()
+    assert await told_at == 2
+    speaking.cancel()
+
+
+async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):
+    await app.put(PLAIN.keys())
+    switch, key = switch_of(app), Repeatable("key", "request")
+    writes = app.leader.entries._writer.deployment(switch.found.id)
+    await app.leader.entries.note_progress(switch.found, key, b"", leaves_cells=True)
+    writes.cut_short.add(key.key)  # as an earlier leader's
+    app.leader.began_s -= RETURN_WITHIN_S
+    await switch.wait_for_what_was_cut_short()
+    assert not DeploymentWrites("next", Stored(receipts=writes._receipts)).cut_short
+
+
+async def test_an_undo_finds_the_entries_that_an_earlier_release_kept_for_a_version(app):
+    def forget_what_it_started_from(now) -> State:
+        state, key = now.draft().state, version_key(now.state.named("app").id, 2)
+        state.versions[key] = replace(state.versions[key], started_from=())
+        return state
+
+    await app.put(PLAIN.keys(route(1, 11)))
+    await app.write(insert=[route(2, 22)])
+    await app.put(PLAIN.keys(keep_entries=True))
+    await app.leader.change(forget_what_it_started_from)
+    await app.put(PLAIN.keys(route(1, 66)))
+    await app.http.post(f"{PATH}/versions/2/restore")
+    assert await app.rows() == [route(1, 11), route(2, 22)]

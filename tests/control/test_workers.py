@@ -7,16 +7,19 @@ import os
 import signal
 import time
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
+from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.workers import Workers
 from tasuki.errors import UnavailableError
 from tasuki.place import Network, Occupancy, Outage, Route
 from tasuki.rollout import RouteBatch, RouteJob
 from tasuki.rollout.routes import still_fits
 from tests.place.chains import chain_of, graph_fabric, segment
-from tests.support.waiting import until
+from tests.support.p4runtime import document
+from tests.support.waiting import PATIENCE_S, until
 
 
 def detours(mbps):
@@ -88,3 +91,41 @@ async def test_a_worker_that_hangs_is_killed_and_its_job_fails():
             async with asyncio.timeout(50):
                 await workers.run(partial(signal.raise_signal, signal.SIGSTOP), "a")
         assert await workers.run(os.getpid, "a")
+
+
+class InPlace(Workers):
+    """It starts no process, and a job that is `endless` runs until it is closed."""
+
+    def __init__(self) -> None:
+        super().__init__(detours(30)[0].fabric, preload=[], splitters=2)
+
+    async def _run_on(self, _member, job):
+        return await asyncio.Event().wait() if job is endless else job()
+
+    def _start_up_to(self, _kind, _count) -> None:
+        pass
+
+
+def endless() -> None:
+    pass
+
+
+async def test_a_job_keeps_its_tenants_share_though_its_caller_gives_up():
+    with contextlib.closing(InPlace()) as workers:
+        for _ in range(2):
+            caller = asyncio.create_task(workers.run(endless, "greedy"))
+            await asyncio.sleep(0)
+            caller.cancel()
+            await asyncio.wait([caller])
+        assert await asyncio.wait_for(workers.run(partial(abs, -1), "neighbour"), PATIENCE_S) == 1
+
+
+async def test_a_pipeline_is_loaded_while_compilations_take_every_splitter():
+    body = document(100)
+    with contextlib.closing(InPlace()) as workers:
+        busy = [asyncio.create_task(workers.run(endless, tenant)) for tenant in ("own", "other")]
+        await asyncio.sleep(0)
+        leader = SimpleNamespace(workers=workers, blobs=SimpleNamespace(get=lambda _: asyncio.sleep(0, body)))
+        config = await asyncio.wait_for(Pipelines().of("app", "digest", leader, "own"), PATIENCE_S)
+        assert config.pipeline.tables
+    await asyncio.gather(*busy, return_exceptions=True)

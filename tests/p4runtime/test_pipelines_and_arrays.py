@@ -10,6 +10,9 @@ import grpc
 import pytest
 from finsy.proto import gnmi, p4r
 
+from tasuki.control.p4runtime import ports
+from tasuki.p4runtime.p4info import read_p4info
+from tasuki.wire.p4runtime.subscriptions import Subscription
 from tests.p4runtime import test_externs
 from tests.p4runtime.test_externs import SECOND_NS, findings, members_of
 from tests.p4runtime.test_keeping import rates, submit
@@ -91,11 +94,31 @@ def test_a_save_that_fails_only_when_it_is_submitted_leaves_no_pause(switch):
     switch.deploy(entries={"register_entries": [{"register": "ingress.added", "value": 1}]})
 
 
-def test_a_repeated_write_of_a_value_set_does_not_undo_a_later_one(new_switch):
-    def value_set(kind: int) -> p4r.ValueSetEntry:
-        members = [{"match": [{"field_id": 1, "exact": {"value": number(kind)}}]}]
-        return p4r.ValueSetEntry(value_set_id=externs.IDS["special_kinds"], members=members)
+def value_set(kind: int) -> p4r.ValueSetEntry:
+    members = [{"match": [{"field_id": 1, "exact": {"value": number(kind)}}]}]
+    return p4r.ValueSetEntry(value_set_id=externs.IDS["special_kinds"], members=members)
 
+
+@pytest.mark.parametrize("overtaken_by", ["pause", "bid"])
+def test_a_value_set_whose_version_is_acknowledged_is_not_answered_as_failed(new_switch, overtaken_by):
+    switch = new_switch(**externs.KEYS)
+    client, controller, backup = switch.rig.client, switch.primary(), switch.controller()
+    with ThreadPoolExecutor() as pool:
+        with never_live(switch):
+            written = pool.submit(controller.write, (MODIFY, value_set(3)))
+            eventually(lambda: has_version(switch, 2))
+            if overtaken_by == "pause":
+                client.pause(switch.name)
+            backup.send(arbitration={"device_id": 1, "election_id": {"low": 11}})
+            assert controller.receive().arbitration.status.code
+            if overtaken_by == "pause":
+                assert backup.receive().arbitration.status.code == 0 and not written.done()
+        client.resume(switch.name)
+        assert written.result() == ["OK"]
+    assert findings(switch, externs.frame(1, kind=3))[0].is_special
+
+
+def test_a_repeated_write_of_a_value_set_does_not_undo_a_later_one(new_switch):
     switch = new_switch(**externs.KEYS)
     first = with_key(switch.primary(), "k")
     with ThreadPoolExecutor() as pool, never_live(switch):
@@ -126,11 +149,31 @@ def test_a_subscriber_is_told_of_the_ports_that_an_edit_adds_and_removes(switch)
     request = gnmi.SubscribeRequest(subscribe={"subscription": [{"path": path}], "updates_only": True})
     responses = subscribe(iter([request]), **controller.options)
     assert next(responses).sync_response
-    ports = [{"port": port, "endpoint": RACKS[0], "vni": switch.rig.vni()} for port in (1, 9)]
-    switch.rig.client.apply(switch.name, document(switch.vni, ports=ports))
+    others = [{"port": port, "endpoint": RACKS[0], "vni": switch.rig.vni()} for port in (1, 9)]
+    switch.rig.client.apply(switch.name, document(switch.vni, ports=others))
     down, gone, up = (next(responses).update for _ in range(3))
     told = [(each.path.elem[1].key["name"], each.val.string_val) for each in (*down.update, *up.update)]
     assert told == [("port2", "DOWN"), ("port9", "UP")] and list(gone.delete) == [down.update[0].path]
+
+
+@pytest.mark.parametrize("updates_only", [False, True])
+def test_a_subscriber_is_told_of_the_ports_that_changed_between_two_leaders(updates_only):
+    def told_by_a_leader_with(*numbers: int) -> list[gnmi.SubscribeResponse]:
+        assert not gnmi.SubscribeRequest.FromString(subscription.begin()).subscribe.updates_only
+        sent = {"update": ports._leaves(frozenset(numbers), {hash(())})}, {"sync_response": True}
+        encoded = (gnmi.SubscribeResponse(**each).SerializeToString() for each in sent)
+        return [gnmi.SubscribeResponse.FromString(n) for each in encoded for n in subscription.news_in(each)]
+
+    request = gnmi.SubscribeRequest(subscribe={"updates_only": updates_only})
+    subscription = Subscription(request.SerializeToString())
+    assert [each.sync_response for each in told_by_a_leader_with(1, 2)] == [False, True][updates_only:]
+    down, gone, up = (each.update for each in told_by_a_leader_with(1, 9))
+    assert [(each.path.elem[1].key["name"], each.val.string_val) for each in down.update] == [
+        ("port2", "DOWN")
+    ]
+    assert {path.elem[1].key["name"] for path in gone.delete} == {"port2"}
+    assert {each.path.elem[1].key["name"] for each in up.update} == {"port9"}
+    assert not told_by_a_leader_with(1, 9)
 
 
 def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_it(new_switch):
@@ -143,6 +186,25 @@ def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_
     controller = switch.primary()
     findings(switch, externs.frame(6), externs.frame(7))
     assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]
+
+
+def test_no_list_mixes_the_digests_of_two_versions(new_switch):
+    def digests(most: int) -> dict:
+        config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": most}
+        return {"digest_entries": [{"digest": "stranger_t", "config": config}, {"digest": "alarm_t"}]}
+
+    program, p4info = json.loads(externs.PROGRAM), read_p4info(externs.P4INFO_TEXT)
+    for sent in (each for each in program["learn_lists"] if each["name"] == "stranger_t"):
+        del sent["elements"][0]
+    del p4info.type_info.structs["stranger_t"].members[0]
+    switch = new_switch(entries=digests(2), **externs.KEYS)
+    controller = switch.primary()
+    findings(switch, externs.frame(5), externs.frame(5, kind=externs.ALARM_KIND))
+    assert controller.receive().digest.digest_id == externs.IDS["alarm_t"]
+    switch.deploy(entries=digests(2), program=program, p4info=str(p4info), cpu_port=None)
+    findings(switch, externs.frame(6))
+    switch.send(externs.frame(6, kind=externs.ALARM_KIND))
+    assert controller.receive().digest.digest_id == externs.IDS["alarm_t"]
 
 
 def test_an_atomic_batch_that_another_write_makes_fail_makes_no_version(new_switch):
@@ -219,6 +281,20 @@ def test_an_edit_that_keeps_a_saved_versions_entries_keeps_its_counts(switch, is
         switch.rig.client.restore(switch.name, 1)
     controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
     assert counts() == ([1, 0] if is_undone else [0, 9])
+
+
+@pytest.mark.parametrize("undos", [[2], [1, 2]])
+def test_an_undo_to_a_saved_version_starts_afresh_as_that_would_have(switch, undos):
+    client, controller = switch.rig.client, switch.primary()
+    controller.write((INSERT, HOST), (MODIFY, cell(9)))
+    switch.mark_of(frame(1))
+    controller.set_pipeline(Set.VERIFY_AND_SAVE)
+    submit(switch, keep_entries=True)
+    for version in undos:
+        client.restore(switch.name, version)
+    controller.set_pipeline(Set.COMMIT)
+    assert not client.counters(switch.name).arrays
+    assert not any(register.cells for register in client.registers(switch.name))
 
 
 def test_counts_go_on_through_the_edits_after_a_commit_and_can_be_set(switch):

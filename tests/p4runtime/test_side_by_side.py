@@ -13,11 +13,15 @@ import grpc
 import pytest
 from finsy.proto import gnmi, p4r
 
+from tasuki import p4
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime import batches, notifying, streams
 from tasuki.control.p4runtime.kinds import Plan
 from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.p4runtime.switch import Controllers
+from tasuki.entries import TimedRow
+from tasuki.errors import NotFoundError
+from tasuki.p4runtime.digests import Digest
 from tasuki.p4runtime.idle import WatchedRow
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
@@ -326,6 +330,25 @@ async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(m
     assert taken == steps
 
 
+async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatch):
+    async def note_progress(*_, leaves_cells=False):
+        taken.append("begun" if leaves_cells else "done")
+
+    async def write_register(*_, **__):
+        raise NotFoundError("No switch holds it.")
+
+    taken, batch = [], batches._Batch(2, is_atomic=False)
+    batch.plans = {at: Plan(register=arrays.RegisterWrite("a", range(at, at + 1))) for at in range(2)}
+    entries = SimpleNamespace(earlier_answer=lambda *_: asyncio.sleep(0), note_progress=note_progress)
+    monkeypatch.setattr(arrays, "write_register", write_register)
+    switch = SimpleNamespace(
+        leader=SimpleNamespace(entries=entries), deployment=SimpleNamespace(name="switch")
+    )
+    how = Write((), repeatable=Repeatable("key", "request"))
+    await batches._carry_out(switch, batch, how, None, needs_an_edit=False)
+    assert taken == ["begun", "done"]
+
+
 async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
     steps, table = [], SimpleNamespace(signature=SimpleNamespace(keys=range(256)))
     watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, value: WatchedRow(key, value, 0, 1.0))
@@ -338,3 +361,35 @@ async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
     monkeypatch.setattr(notifying, "_count_hits", count_hits)
     await notifying._sweep(None, table, watch, None)
     assert sum(steps) == 100 and max(steps) * 256 <= 4000
+
+
+async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(monkeypatch):
+    def notification(_table, idle, _view):
+        entries = [p4r.TableEntry(metadata=row.written.value) for row in idle]
+        return p4r.StreamMessageResponse(idle_timeout_notification={"table_entry": entries})
+
+    rows = {bytes([key]): TimedRow(bytes(60_000), 0) for key in range(100)}
+    watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, row: WatchedRow(key, row, 0, 0.0, 0))
+    monkeypatch.setattr(notifying, "_look", lambda _, pick: asyncio.sleep(0, pick(None)))
+    monkeypatch.setattr(notifying, "_timed_rows", lambda *_: (rows, 0))
+    monkeypatch.setattr(notifying, "_count_hits", lambda *_: asyncio.sleep(0, {}))
+    monkeypatch.setattr(notifying, "_notification", notification)
+    deaf = streams.Controller(None)
+    await notifying._sweep(None, SimpleNamespace(signature=SimpleNamespace(keys=[0])), watch, deaf.offer)
+    assert 0 < sum(response.ByteSize() for response, _ in deaf._responses) < 2 << 20
+
+
+async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
+    async def other_work():
+        while True:
+            turns.append(len(offered))
+            await asyncio.sleep(0)
+
+    turns, offered, config = [], [], p4.DigestConfig(max_timeout_ns=1, max_list_size=100)
+    monkeypatch.setattr(notifying, "_look", lambda *_: asyncio.sleep(0, config))
+    pump = notifying._DigestPump(SimpleNamespace(controllers=Controllers()), offered.extend, None)
+    wide = [(bytes([first]), *[b"\1"] * 1000) for first in range(100)]
+    other = asyncio.create_task(other_work())
+    await pump._send(Digest(1, "wide", "table", "struct", {}, frozenset()), wide)
+    other.cancel()
+    assert len(offered[0].digest.data) == 100 and turns.count(0) > 5

@@ -38,7 +38,7 @@ from tasuki.p4 import (
 )
 from tasuki.p4.metering.buckets import MOST_RESIZABLE_CELLS
 from tasuki.p4.presets import write_presets
-from tasuki.p4runtime.p4info import packet_out_bits
+from tasuki.p4runtime.p4info import packet_out_fields
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
@@ -164,7 +164,7 @@ def compile_version(
         lineage=kept.lineage if kept else job.version,
         unused_registers=unused,
         unused_presets=digest(idle_bank) if idle else "",
-        packet_out_bits=packet_out_bits(program, request.p4info) if request.service.cpu_port else None,
+        packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(heir),
         zeroed_registers=_zeroed_registers(job, (*registers.values(), *unused), entries),
     )
@@ -332,6 +332,8 @@ def _counter_epoch(job: CompileJob) -> int:
     """Return that of the build which traffic will come from, unless this version begins one."""
     if job.clears_arrays:
         return job.new_counter_epoch
+    if job.own_counter_epoch is not None:
+        return job.own_counter_epoch
     return job.earlier[0 if job.is_paused else -1].counter_epoch if job.earlier else 0
 
 

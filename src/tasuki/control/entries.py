@@ -200,6 +200,10 @@ class Entries:
         """Say whether an earlier leader began a request that has yet to set some of its cells."""
         return bool(self._writer.deployment(deployment.id).cut_short)
 
+    def give_up_cut_short(self, deployment: Deployment) -> None:
+        """Have no later leader wait for those requests either."""
+        self._writer.deployment(deployment.id).give_up_cut_short()
+
     def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:
         """Raise if a request's key is another's."""
         self._writer.deployment(deployment.id).earlier_answer(repeatable, ())
@@ -289,6 +293,13 @@ class Entries:
             if has_them_now and not writes.has_sessions:
                 writes.refuse_sessions()
             return _clones_to_keep(writes, schema)
+
+    async def snapshot(self, deployment: Deployment) -> tuple[Release, bytes]:
+        """Return the latest release, and all of its log, once that is durable."""
+        async with self._opened(deployment) as writes:
+            found = writes.latest, writes.snapshot(writes.latest.build.lineage)
+        await self._wait(writes, live=0)
+        return found
 
     @staticmethod
     async def view_of(catalog: bytes, snapshot: bytes) -> View:

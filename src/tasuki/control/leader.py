@@ -151,6 +151,7 @@ class Leader:
         self._has_ended = False
         self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._edits: set[asyncio.Task[Any]] = set()
+        self._abandoned_edits: dict[str, asyncio.Task[Any]] = {}
         self.repeats = SharedAnswers()
         self._for_repeats = KeptCompilations(self._reconciler.policy.repeat_within_s)
         self.entries: Entries = Entries(
@@ -230,6 +231,7 @@ class Leader:
 
         def end(task: asyncio.Task[Outcome]) -> None:
             self._edits.discard(task)
+            self._abandoned_edits.pop(name, None)
             turn.release()
             if not task.cancelled():
                 task.exception()  # Nobody else may be left to take it.
@@ -237,7 +239,16 @@ class Leader:
         task = asyncio.create_task(edit())
         self._edits.add(task)
         task.add_done_callback(end)
-        return await asyncio.shield(task)
+        try:
+            return await asyncio.shield(task)
+        finally:
+            if not task.done():
+                self._abandoned_edits[name] = task
+
+    async def finish_abandoned_edit(self, name: str) -> None:
+        """Wait for the edit of a deployment that goes on though its caller has given up, if there is one."""
+        if task := self._abandoned_edits.get(name):
+            await asyncio.wait([task])
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Return once the decided state is durable."""

@@ -8,6 +8,7 @@ them is lost without a word:
 - A version that brings its own entries says how many writes it discards.
 """
 
+import contextlib
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -189,6 +190,11 @@ class _Edit:
         if start:
             submission = replace(submission, kept_log=digest(start.log))
             blobs[submission.kept_log] = start.log
+        if self._follows_an_unrecorded_start:
+            with contextlib.suppress(NotFoundError):  # They are damaged, and this very edit may heal them.
+                last, log = await self.leader.entries.snapshot(self.known)
+                submission = replace(submission, last_ended_with=(last.build.catalog, digest(log)))
+                blobs[digest(log)] = log
         document = replace(document, kept=start.kept if start else None, blobs=blobs)
         known, keeps = self.known, start is not None and origin_of(start.kept.lineage) <= self.known.version
         count = partial(self.leader.entries.writes_before, known.id, known.version + 1)
@@ -202,6 +208,16 @@ class _Edit:
             note = partial(intent.note_discarded_writes, name=known.name, key=key, count=discarded)
             await self.leader.change(note)
         return Submitted(outcome, discarded)
+
+    @property
+    def _follows_an_unrecorded_start(self) -> bool:
+        """Say whether the latest version has entries that Tasuki 0.3.0 kept for it, and so stored nowhere."""
+        state = self.leader.state
+        version = state.versions.get(version_key(self.known.id, self.known.version))
+        release = state.release(state.deployments.get(self.known.id, self.known).target)
+        if self.dry or version is None or release is None or version.started_from:
+            return False
+        return bool(release.build.catalog) and origin_of(release.build.lineage) < version.number
 
     @property
     def _tenant(self) -> str | None:

@@ -32,9 +32,19 @@ OVER_RATE = "cpu_over_rate"
 UNREAD = "cpu_unread"
 
 
-def fit_packet_outs(made_for: tuple[int, ...] | None, taken_by: tuple[int, ...] | None) -> bool:
-    """Say whether a version can take packet-outs made for another, by the widths in their headers."""
-    return None in (made_for, taken_by) or made_for == taken_by
+HeaderFields = tuple[tuple[str, int], ...]
+"""The name and the width of each field of a controller's header, in wire order."""
+
+
+def fit_packet_outs(made_for: HeaderFields | None, taken_by: HeaderFields | None) -> bool:
+    """Say whether a version can take packet-outs made for another. A field may be renamed, but not moved."""
+    if made_for is None or taken_by is None:
+        return True
+    if [bits for _, bits in made_for] != [bits for _, bits in taken_by]:
+        return False
+    names_in_both = dict(made_for).keys() & dict(taken_by).keys()
+    pairs = zip(made_for, taken_by, strict=True)
+    return all(old == new or names_in_both.isdisjoint((old, new)) for (old, _), (new, _) in pairs)
 
 
 class Origin(NamedTuple):

@@ -104,7 +104,7 @@ class NodeRoutes:
     """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
     version: int = 0
     """The deployment's, when these were sent. A later one with the same build may take them over."""
-    packet_out_bits: tuple[int, ...] | None = None
+    packet_out_fields: tuple[tuple[str, int], ...] | None = None
     """The widths in the header of a controller's packets, if they are known."""
     growth_bytes: int = 0
     """The most that the program can add to a packet."""

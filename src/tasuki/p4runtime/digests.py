@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import msgspec
 from finsy.proto import p4d, p4i, p4r, p4t
 
-from tasuki import p4
+from tasuki import digests, p4
 from tasuki.entries import TableEntry, View
 from tasuki.p4runtime.values import invalid, to_bytes, to_signed_bytes
 
@@ -18,6 +18,14 @@ Values = tuple[bytes, ...]
 _LONGEST_LIST = 1000
 _MOST_UNACKNOWLEDGED = 1 << 16
 _NANOSECOND_S = 1e-9
+_MEMBERS_OF_A_USUAL_DIGEST, _BYTES_OF_A_USUAL_DIGEST = 8, 256
+
+
+def weight_of(values: Values) -> int:
+    """Say for how many usual digests one counts, in the leader's time and memory."""
+    return max(
+        1, len(values) // _MEMBERS_OF_A_USUAL_DIGEST, sum(map(len, values)) // _BYTES_OF_A_USUAL_DIGEST
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +33,7 @@ class Digest:
     """`table` is None for one that the deployment's entries do not name yet.
 
     `signed_bits` has the width of each member that is signed, and `booleans` those that are, by position.
+    `layout` differs between two versions if their P4Infos give the digest different members.
     """
 
     id: int
@@ -33,12 +42,15 @@ class Digest:
     shape: str
     signed_bits: dict[int, int]
     booleans: frozenset[int]
+    layout: str = ""
 
     @classmethod
     def of(cls, info: p4i.Digest, types: p4t.P4TypeInfo, tables: Container[str]) -> "Digest":
         spec, table = info.type_spec, p4.digest_table(info.preamble.name)
         members: Sequence[p4t.P4DataTypeSpec] = spec.tuple.members or [spec]
+        layout = spec.SerializeToString()
         if spec.HasField("struct") and spec.struct.name in types.structs:
+            layout = types.structs[spec.struct.name].SerializeToString()
             members = [member.type_spec for member in types.structs[spec.struct.name].members]
         return cls(
             info.preamble.id,
@@ -51,6 +63,7 @@ class Digest:
                 if each.bitstring.int.bitwidth
             },
             booleans=frozenset(at for at, each in enumerate(members) if each.HasField("bool")),
+            layout=digests.digest(layout),
         )
 
     def row(self, config: p4.DigestConfig) -> TableEntry:
@@ -99,8 +112,8 @@ class DigestLists:
     A message is held back from when it comes until its list is acknowledged, or has waited too long for that.
     """
 
-    def __init__(self, list_ids: Iterator[int]) -> None:
-        self._list_ids = list_ids
+    def __init__(self, list_ids: Iterator[int], layout: str = "") -> None:
+        self._list_ids, self.layout = list_ids, layout
         self._gathered: dict[Values, float] = {}  # with when each came
         self._sent: dict[int, tuple[float, list[Values]]] = {}  # by list id, with when each was sent
         self._held_back: set[Values] = set()
@@ -144,9 +157,9 @@ class DigestLists:
 
     def _expire(self, config: p4.DigestConfig, now_s: float) -> None:
         while self._sent:
-            list_id, (sent_s, _) = next(iter(self._sent.items()))
+            list_id, (sent_s, messages) = next(iter(self._sent.items()))
             is_late = now_s >= sent_s + config.ack_timeout_ns * _NANOSECOND_S
-            if not is_late and len(self._held_back) < _MOST_UNACKNOWLEDGED:
+            if not is_late and len(self._held_back) * weight_of(messages[0]) < _MOST_UNACKNOWLEDGED:
                 return
             self.acknowledge(list_id)
 

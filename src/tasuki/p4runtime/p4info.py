@@ -148,13 +148,13 @@ def _add_value_sets(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) 
             described.match.add(id=number, bitwidth=bits, match_type=p4i.MatchField.EXACT)
 
 
-def packet_out_bits(program: p4.Program, p4info: str | None) -> tuple[int, ...]:
-    """Return the widths of the fields that go in front of a controller's packets."""
+def packet_out_fields(program: p4.Program, p4info: str | None) -> tuple[tuple[str, int], ...]:
+    """Return the names and widths of the fields that go in front of a controller's packets."""
     info = p4i.P4Info() if p4info is None else read_p4info(p4info)
     if p4info is None:
         _add_controller_headers(info, program)
     headers = (each for each in info.controller_packet_metadata if each.preamble.name == PACKET_OUT)
-    return tuple(field.bitwidth for header in headers for field in header.metadata)
+    return tuple((field.name, field.bitwidth) for header in headers for field in header.metadata)
 
 
 def _add_controller_headers(info: p4i.P4Info, program: p4.Program) -> None:

@@ -84,6 +84,8 @@ class Submission:
     as_submitted: str = ""
     pauses: bool = False
     clears_arrays: bool = False
+    last_ended_with: tuple[str, ...] = ()
+    """The catalog and the log of the version before it, if there is no record of what that started from."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,6 +108,7 @@ class Subject:
     service: Service
     tenant: str | None = None
     clears_arrays: bool = False
+    restores: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -280,6 +283,7 @@ class Admission:
             as_submitted=submission.as_submitted,
             pauses=submission.pauses,
             clears_arrays=submission.clears_arrays,
+            last_ended_with=submission.last_ended_with,
             read_s=self._now().now_s,
             rights=caller.rights,
         )
@@ -367,7 +371,10 @@ class Admission:
         known = state.deployments.get(subject.deployment)
         releases = state.releases_of(known) if known else []
         earlier = tuple(release.build for release in releases)
-        own_epochs = (each.build.counter_epoch for each in releases if each.version == subject.version)
+        own_epochs = [each.build.counter_epoch for each in releases if each.version == subject.version]
+        restored = state.versions.get(version_key(subject.deployment, subject.restores or 0))
+        if known and known.paused and restored and restored.counter_epoch > earlier[0].counter_epoch:
+            own_epochs.append(restored.counter_epoch)  # Its clearing has yet to take effect.
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
@@ -376,7 +383,7 @@ class Admission:
             is_paused=known is not None and known.paused,
             clears_arrays=subject.clears_arrays,
             new_counter_epoch=state.serial if subject.clears_arrays else 0,
-            own_counter_epoch=next(own_epochs, None),
+            own_counter_epoch=own_epochs[0] if own_epochs else None,
         )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
@@ -674,6 +681,7 @@ def _subject(edit: intent.Edit, submission: Submission) -> Subject:
         submission.service,
         tenant,
         edit.clears_arrays,
+        edit.restores,
     )
 
 

@@ -245,7 +245,9 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
         return False
     cpu_port = begun.chain.service.cpu_port
     is_a_packet_out = isinstance(goal, Run) and cpu_port is not None and goal.in_port == cpu_port.port
-    if is_a_packet_out and not fit_packet_outs(begun.build.packet_out_bits, release.build.packet_out_bits):
+    if is_a_packet_out and not fit_packet_outs(
+        begun.build.packet_out_fields, release.build.packet_out_fields
+    ):
         return False
     number = goal.in_port if isinstance(goal, Run) else goal.port
     return any(

@@ -184,7 +184,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         deployment=generation.deployment,
         generation=generation.number,
         version=release.version,
-        packet_out_bits=release.build.packet_out_bits if ports else None,
+        packet_out_fields=release.build.packet_out_fields if ports else None,
         entries=entries,
         first_tags={peer: generation.first_tags[peer] for peer in (node, *sorted(peers))},
         bindings=bindings,

@@ -57,6 +57,7 @@ class Edit:
     as_submitted: str = ""
     pauses: bool = False
     clears_arrays: bool = False
+    last_ended_with: tuple[str, ...] = ()
 
     @property
     def request(self) -> str:
@@ -221,7 +222,12 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         message=edit.message,
         started_from=(build.catalog, edit.kept_log) if edit.kept_log else (),
         as_submitted=edit.as_submitted,
+        counter_epoch=build.counter_epoch,
     )
+    if edit.last_ended_with and (last := state.versions.get(version_key(edit.deployment, edit.version - 1))):
+        state.versions[version_key(edit.deployment, last.number)] = replace(
+            last, started_from=edit.last_ended_with
+        )
     _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
         receipt = Receipt(

@@ -67,7 +67,7 @@ class CompileJob:
     new_counter_epoch: int = 0
     """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
     own_counter_epoch: int | None = None
-    """That of the version, if it has been compiled before."""
+    """That of the version, if it has been compiled before, or restores one whose clearing a pause holds."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -48,6 +48,7 @@ class Version:
     message: str = ""
     started_from: tuple[str, ...] = ()
     as_submitted: str = ""
+    counter_epoch: int = 0
 
     @property
     def submitted(self) -> str:
@@ -102,8 +103,8 @@ class Build:
     compiler: int = COMPILER_VERSION
     unused_registers: tuple[Register, ...] = ()
     unused_presets: str = ""
-    packet_out_bits: tuple[int, ...] | None = None
-    """The widths in the header of a controller's packets, if it has a CPU port and they are known."""
+    packet_out_fields: tuple[tuple[str, int], ...] | None = None
+    """The names and widths in the header of a controller's packets, if it has a CPU port."""
     counter_epoch: int = 0
     zeroed_registers: tuple[str, ...] = ()
     """The ids of those that count as preset to 0, though they may have begun otherwise under 0.3.0."""

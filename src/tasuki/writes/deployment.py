@@ -530,6 +530,10 @@ class DeploymentWrites:
             del self._progress_noted_s[key]
             self._forget_receipt(key)
 
+    def give_up_cut_short(self) -> None:
+        for key in list(self.cut_short):
+            self._keep_receipt(key, structs.replace(self._receipts[key], leaves_cells=False))
+
     def without_entries(self) -> "DeploymentWrites":
         """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
         return DeploymentWrites(self.id, Stored(receipts=self._receipts))

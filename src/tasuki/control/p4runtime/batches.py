@@ -55,6 +55,7 @@ class _Progress(msgspec.Struct, frozen=True, array_like=True):
     packed_statuses: bytes
     messages: dict[int, str]
     is_done: bool
+    awaited_version: int = 0
 
 
 class _Batch:
@@ -63,6 +64,8 @@ class _Batch:
     def __init__(self, size: int, *, is_atomic: bool) -> None:
         self.plans: dict[int, Plan] = {}
         self.is_atomic = is_atomic
+        self.awaited_version = 0
+        """The version with its value sets, if a pause holds that back. It is answered once that is live."""
         self._size = size
         self._errors: dict[int, GRPCError] = {}
 
@@ -96,12 +99,14 @@ class _Batch:
         statuses = {position: error.status.value for position, error in self._errors.items()}
         explained = sorted(self._errors)[: calls.MOST_EXPLAINED_ERRORS]
         messages = {position: calls.shortened(self._errors[position].message) for position in explained}
-        return msgspec.msgpack.encode(_Progress(pack_codes(statuses), messages, is_done))
+        progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version)
+        return msgspec.msgpack.encode(progress)
 
     def follow(self, written: Written) -> bool:
         """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
         progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
         if progress:
+            self.awaited_version = progress.awaited_version
             for position, status in unpack_codes(progress.packed_statuses).items():
                 self.reject(position, GRPCError(Status(status), progress.messages.get(position, "")))
         for position, rejection in written.rejections.items():
@@ -141,6 +146,8 @@ async def write(switch: Switch, call: Call) -> None:
                     )
                 finally:
                     switch.leader.entries.give_up_claim(switch.found.id, claim)
+    if batch.awaited_version and not (earlier and earlier.is_a_predecessors):
+        await configs.until_live(switch, batch.awaited_version)
     batch.report()
     await calls.send(call, p4r.WriteResponse())
 
@@ -205,7 +212,8 @@ async def _carry_out(
         leaves_cells = batch.gives_cells_values and not is_only_entries
         await _write_entries(switch, batch, replace(how, progress=progress, leaves_cells=leaves_cells))
     batch.stop_if_atomic()
-    if repeatable and not earlier and batch.sets_cells_in_steps:
+    keeps_its_turn = earlier is not None or batch.sets_cells_in_steps
+    if repeatable and not earlier and keeps_its_turn:
         await _keep_turn(switch, batch, repeatable)
 
     await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
@@ -216,7 +224,7 @@ async def _carry_out(
         )
     await _write_registers(switch, batch, name)
     has_a_whole_receipt = is_only_entries and any(plan.update for plan in batch.plans.values())
-    if repeatable and batch.plans and not has_a_whole_receipt:
+    if repeatable and (batch.plans or keeps_its_turn) and not has_a_whole_receipt:
         await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
 
 
@@ -321,24 +329,41 @@ async def _edit_program(
     batch: _Batch,
     how: Write,
 ) -> _Batch:
-    """Give the program all the settings that a batch needs, in one edit. Return the batch planned again."""
+    """Give the program all the settings that a batch needs, in one edit. Return the batch planned again.
+
+    Once that edit is acknowledged its value sets are written, and nothing may reject them any more.
+    """
     if batch.is_atomic:
         await _try_out(switch, batch, how.claim)
     needed, pace = p4.Settings(), Pace()
     for settings in [plan.settings for plan in batch.plans.values() if plan.settings]:
         needed = needed.overridden_by(settings)
         await pace.step()
-    failure = None
+    failure, awaited_version = None, 0
     try:
         await configs.add_settings(switch, needed, how.repeatable)
+    except configs.HeldSettingsError as error:
+        failure = GRPCError(Status.FAILED_PRECONDITION, f"This needs an edit of the program. {error}")
+        awaited_version = switch.deployment.version
     except api.RefusedError as error:
         failure = GRPCError(Status.RESOURCE_EXHAUSTED, f"This needs an edit of the program. {error}")
     except (ConflictError, InputError) as error:
         failure = GRPCError(Status.FAILED_PRECONDITION, f"This needs an edit of the program. {error}")
-    switch.controllers.arbiter.require_primary(request)
+    has_written = bool(needed.value_sets) and (failure is None or awaited_version > 0)
+    denial = None
+    try:
+        switch.controllers.arbiter.require_primary(request)
+    except GRPCError as error:
+        if not has_written:
+            raise
+        denial = error.with_traceback(None)
     batch = await _plan(request, updates, (await switch.config()).pipeline)
     for position, plan in list(batch.plans.items()):
-        if plan.settings and (failure or not _sets_value_set(plan)):
+        if has_written and _sets_value_set(plan):
+            batch.awaited_version = awaited_version
+        elif denial:
+            batch.reject(position, denial)
+        elif plan.settings:
             batch.reject(position, failure or GRPCError(Status.ABORTED, "Another edit came in between."))
     return batch
 

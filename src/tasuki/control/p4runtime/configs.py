@@ -17,7 +17,7 @@ from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pipeline_configs import program_in, with_config, with_settings
 from tasuki.errors import ConflictError
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import Situation, State, intent, repeats
+from tasuki.rollout import Situation, State, intent, repeats, version_key
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable
@@ -83,7 +83,7 @@ async def _set(
         if commits:
             await _resume(switch, repeatable)
     if commits:
-        await _until_live(switch, switch.deployment.version)
+        await until_live(switch, switch.deployment.version)
     await note(_DONE)
 
 
@@ -120,6 +120,10 @@ async def _submit(
     )
 
 
+class HeldSettingsError(ConflictError):
+    """The version with the settings is acknowledged, and a pause holds it back."""
+
+
 async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeatable | None) -> None:
     """Submit the same program with more settings, and its entries kept. Return once only that version serves.
 
@@ -146,15 +150,23 @@ async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeat
             )
         version = switch.deployment.version
         while leader.entries.oldest_version(before.id) < version:
-            _require_unpaused(switch)
+            _require_unpaused(switch, HeldSettingsError if _has_settings_to_come(switch) else ConflictError)
             await asyncio.sleep(_POLL_S)
             switch.require_access()
-        await _until_live(switch, version)
+        await until_live(switch, version)
 
 
-def _require_unpaused(switch: Switch) -> None:
+def _has_settings_to_come(switch: Switch) -> bool:
+    """Say whether a version that `add_settings` made, perhaps for an earlier leader, may not be live yet."""
+    deployment, versions = switch.deployment, switch.leader.state.versions
+    oldest = switch.leader.entries.oldest_version(deployment.id)
+    coming = (versions.get(version_key(deployment.id, n + 1)) for n in range(oldest, deployment.version))
+    return any(version and version.message == _SETTINGS_MESSAGE for version in coming)
+
+
+def _require_unpaused(switch: Switch, error: type[ConflictError] = ConflictError) -> None:
     if switch.deployment.paused:
-        raise ConflictError(f"The rollouts of {switch.found.name} are paused.")
+        raise error(f"The rollouts of {switch.found.name} are paused.")
 
 
 async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
@@ -175,7 +187,7 @@ async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
     await switch.leader.in_edit_turn(deployment.name, change)
 
 
-async def _until_live(switch: Switch, version: int) -> None:
+async def until_live(switch: Switch, version: int) -> None:
     while (switch.deployment.live_version or 0) < version:
         await asyncio.sleep(_POLL_S)
         switch.require_access()

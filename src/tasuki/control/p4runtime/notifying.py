@@ -10,7 +10,7 @@ import itertools
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Container, Hashable, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -24,15 +24,17 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S
 from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4runtime import tables
-from tasuki.p4runtime.digests import Digest, DigestLists, Values
+from tasuki.p4runtime.digests import Digest, DigestLists, Values, weight_of
 from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
 from tasuki.p4runtime.pipeline import Pipeline, Table
+from tasuki.rollout import version_key
 
 MOST_DIGESTS_PER_S = 2000
 MOST_ROWS_READ_PER_S = 20_000
 _DIGESTS_FOR_A_FETCH = 10
 """What each fetch that finds any is charged besides."""
 _ROWS_IN_A_READ = 1000
+_BYTES_IN_A_NOTIFICATION, _NOTIFIED_BYTES_PER_S = 256 << 10, 8 << 20
 _KEYS_OF_A_USUAL_ROW = 4
 """A row with more counts as so many rows."""
 _SCAN_PAUSE_S = 5e-6
@@ -92,7 +94,10 @@ def _hosts_of(switch: Switch, table_names: Container[str | None]) -> set[_Host]:
 
 
 class _DigestPump:
-    """Keeps a fetch waiting at each host of a digest's table, and sends the lists as they fall due."""
+    """Keeps a fetch waiting at each host of a digest's table, and sends the lists as they fall due.
+
+    A digest with other members than it has in the version that serves is dropped, since it would be misread.
+    """
 
     def __init__(self, switch: Switch, offer: Offer, tasks: asyncio.TaskGroup) -> None:
         self._switch, self._offer, self._tasks = switch, offer, tasks
@@ -104,7 +109,8 @@ class _DigestPump:
         self._wanted_s: dict[_Host, float] = {}
         self._fetched_through_us: LRUCache[_Host, int] = LRUCache(_REMEMBERED_HOSTS)
         """A host that returns to the routes still has the digests that it gave before."""
-        self._fetched: dict[str, list[Values]] = {}  # by the digest's table
+        self._fetched: dict[tuple[str | None, str], list[Values]] = {}  # by the digest's table and layout
+        self._layouts: dict[str, dict[str | None, str]] = {}  # by segment, and then by table
         self._has_fetched = asyncio.Event()
         self._next_fetch_s = 0.0
 
@@ -113,13 +119,16 @@ class _DigestPump:
             self._has_fetched.clear()
             wake_s = time.monotonic() + _LOOK_AGAIN_S
             digests = await self._wanted_digests()
-            self._fetch_from(
-                _hosts_of(self._switch, {digest.table for digest in digests}) if digests else set()
-            )
+            if digests:
+                await self._learn_layouts()
+            hosts = _hosts_of(self._switch, {digest.table for digest in digests}) if digests else set()
+            self._fetch_from({host for host in hosts if host.segment in self._layouts})
             fetched, self._fetched = self._fetched, {}
             for digest in digests:
                 with contextlib.suppress(*_PASSING_ERRORS):
-                    wake_s = min(wake_s, await self._send(digest, fetched.get(digest.table or "", [])))
+                    wake_s = min(
+                        wake_s, await self._send(digest, fetched.get((digest.table, digest.layout), []))
+                    )
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wake_s - time.monotonic()):
                     await self._has_fetched.wait()
@@ -138,23 +147,37 @@ class _DigestPump:
             return []
         return [digest for digest in (await _pipeline(self._switch)).digests.values() if digest.table]
 
+    async def _learn_layouts(self) -> None:
+        """Note those of each segment that is routed or still asked. The version that serves wins."""
+        switch, state = self._switch, self._switch.leader.state
+        layouts = {host.segment: self._layouts[host.segment] for host in self._fetches}
+        routed = [state.release(each.release) for each in state.generations_of(switch.found.id)]
+        for release in filter(None, (*routed, switch.serving)):
+            if version_key(switch.found.id, release.version) in switch.leader.state.versions:
+                digests = (await switch.config(release.version)).pipeline.digests.values()
+                by_table = {digest.table: digest.layout for digest in digests}
+                layouts.update((segment.id, by_table) for segment in release.chain.segments)
+        self._layouts = layouts
+
     async def _send(self, digest: Digest, fetched: list[Values]) -> float:
         """Send the lists that are due, and say when the next one is."""
-        lists = self._lists.setdefault(digest.id, DigestLists(self._list_ids))
+        lists = self._lists.get(digest.id)
+        if lists is None or lists.layout != digest.layout:
+            lists = self._lists[digest.id] = DigestLists(self._list_ids, digest.layout)
         if not (fetched or lists.is_gathering):
             return math.inf
         config = await _look(self._switch, digest.config_in)
         if config is None:
             self._lists.pop(digest.id, None)
             return math.inf
-        now_s, responses = time.monotonic(), []
+        now_s, responses, pace = time.monotonic(), [], Pace()
         for values in fetched:
             lists.add(values, config, now_s)
-        for list_id, messages in lists.take_due(config, now_s):
-            data = map(digest.write_data, messages)
-            message = p4r.DigestList(
-                digest_id=digest.id, list_id=list_id, data=data, timestamp=time.time_ns()
-            )
+        for list_id, messages in list(lists.take_due(config, now_s)):
+            message = p4r.DigestList(digest_id=digest.id, list_id=list_id, timestamp=time.time_ns())
+            for values in messages:
+                message.data.append(digest.write_data(values))
+                await pace.step()
             responses.append(p4r.StreamMessageResponse(digest=message))
         self._offer(responses)
         return lists.due_s(config)
@@ -191,9 +214,10 @@ class _DigestPump:
                 await asyncio.sleep(_LOOK_AGAIN_S)
                 continue
             self._fetched_through_us[host] = fetched.through_us
-            if count := sum(map(len, fetched.by_table.values())):
+            if count := sum(len(each) * weight_of(each[0]) for each in fetched.by_table.values() if each):
                 for table, messages in fetched.by_table.items():
-                    self._fetched.setdefault(table, []).extend(messages)
+                    layout = self._layouts[host.segment].get(table, "")
+                    self._fetched.setdefault((table, layout), []).extend(messages)
                 self._has_fetched.set()
                 cost_s = (_DIGESTS_FOR_A_FETCH + count) / MOST_DIGESTS_PER_S
                 self._next_fetch_s = max(self._next_fetch_s, time.monotonic()) + cost_s
@@ -229,12 +253,24 @@ async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -
     while rows := [watch.row(key, value) for key, value in itertools.islice(remaining, at_once)]:
         asked_s = time.monotonic()
         packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
-        if idle := note_counts(rows, packets, asked_s, time.monotonic()):
+        for idle, size_bytes in _in_notifications(note_counts(rows, packets, asked_s, time.monotonic())):
             response = await _look(switch, partial(_notification, table, idle))
             offer([response] if response.idle_timeout_notification.table_entry else [])
+            await asyncio.sleep(size_bytes / _NOTIFIED_BYTES_PER_S)
         await asyncio.sleep(weight * len(rows) / MOST_ROWS_READ_PER_S)
         await pace.step()
     await asyncio.sleep(row_count * _SCAN_PAUSE_S)
+
+
+def _in_notifications(idle: Sequence[WatchedRow]) -> Iterator[tuple[list[WatchedRow], int]]:
+    """Divide rows by their size, since a notification has their metadata. Yield each part with its size."""
+    part, size_bytes = list[WatchedRow](), 0
+    for row in idle:
+        part.append(row)
+        size_bytes += len(row.key) + len(row.written.value)
+        if size_bytes >= _BYTES_IN_A_NOTIFICATION or row is idle[-1]:
+            yield part, size_bytes
+            part, size_bytes = [], 0
 
 
 def _timed_rows(table: Table, view: View) -> tuple[Mapping[bytes, TimedRow], int]:

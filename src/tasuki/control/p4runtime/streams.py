@@ -40,6 +40,7 @@ from tasuki.wire.p4runtime.calls import Call
 
 MOST_QUEUED = 256
 """Of the messages that wait for one controller, and of its packet-outs."""
+MOST_QUEUED_BYTES = 1 << 20
 _RETRY_AFTER_S = 0.05
 _SEND_WITHIN_S = 2.0
 _CATCH_UP_WITHIN_S = 0.25
@@ -71,13 +72,14 @@ class Controller:
         self._behind_since_s = 0.0
         self._is_owed_standing = False
         self._responses: deque[tuple[p4r.StreamMessageResponse, Loan | None]] = deque()
+        self._queued_bytes = 0
         self._has_news = asyncio.Event()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
 
     @property
     def has_room(self) -> bool:
-        return len(self._responses) < MOST_QUEUED
+        return len(self._responses) < MOST_QUEUED and self._queued_bytes < MOST_QUEUED_BYTES
 
     @property
     def is_catching_up(self) -> bool:
@@ -89,7 +91,9 @@ class Controller:
         if self.has_room:
             if not self._responses:
                 self._behind_since_s = time.monotonic()
-            self._responses.extend((response, loan) for response in responses)
+            for response in responses:
+                self._responses.append((response, loan))
+                self._queued_bytes += response.ByteSize()
             self._wake()
         elif loan:
             loan.write_off(self)
@@ -120,6 +124,7 @@ class Controller:
                 self._is_owed_standing = False
                 if controllers.arbiter.is_primary(self):
                     await controllers.finish_changes()
+                    await self.switch.leader.finish_abandoned_edit(self.switch.found.name)
                     await self.switch.leader.entries.save(self.switch.found.id)  # with its election id
                 standing = controllers.arbiter.standing(self, self.switch.device_id)
                 await calls.send(call, p4r.StreamMessageResponse(arbitration=standing))
@@ -130,6 +135,7 @@ class Controller:
                 response, loan = self._responses[0]
                 await calls.send(call, response)
                 self._responses.popleft()
+                self._queued_bytes -= response.ByteSize()
                 if loan:
                     loan.note_sent(self)
             else:

@@ -52,7 +52,7 @@ class Pipelines:
         if (config := self._configs.get((document, left_out))) is None:
             body = await leader.blobs.get(document)
             config = self._configs[document, left_out] = await leader.workers.run(
-                partial(load_config, name, body, left_out), tenant
+                partial(load_config, name, body, left_out), tenant, is_urgent=True
             )
         return config
 
@@ -216,7 +216,10 @@ class Switch:
     async def wait_for_what_was_cut_short(self) -> None:
         """A batch that the last leader left half done keeps its turn, for as long as it may be repeated."""
         deadline_s = self.leader.began_s + RETURN_WITHIN_S
-        while time.monotonic() < deadline_s and self.leader.entries.has_cut_short(self.deployment):
+        while self.leader.entries.has_cut_short(self.deployment):
+            if time.monotonic() >= deadline_s:
+                self.leader.entries.give_up_cut_short(self.deployment)
+                return
             await asyncio.sleep(_POLL_S)
             self.require_access()
 

@@ -388,7 +388,7 @@ class Traffic:
         """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
         key, batches = _entrance_key(place.vertex, ingress), self._take_one_turn(place)
         old, new = place.vertex.generation.routes, self._entrances[key].generation.routes
-        if isinstance(key, int) or fit_packet_outs(old.packet_out_bits, new.packet_out_bits):
+        if isinstance(key, int) or fit_packet_outs(old.packet_out_fields, new.packet_out_fields):
             self._enter_again(place.vertex, key, batches)
         else:
             self._count_out(place.vertex.tag, "no_path", sum(batch.packets for batch in batches))

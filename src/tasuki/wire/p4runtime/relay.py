@@ -28,6 +28,7 @@ from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.wire.p4runtime.service import Method
+from tasuki.wire.p4runtime.subscriptions import Subscription
 from tasuki.wire.peers import require_listener
 
 PATIENCE_S = 30.0
@@ -204,6 +205,7 @@ class Relay:
         self, method: Method, call: Call, metadata: Metadata, first_sent_s: float
     ) -> None:
         request, has_begun = await calls.receive_request(call), False
+        subscription = Subscription(request) if method is calls.WATCH_PORTS else None
 
         async def attempt() -> None:
             nonlocal has_begun
@@ -213,11 +215,12 @@ class Relay:
                     await session.is_in_place.wait()
                 age = {calls.IDEMPOTENCY_AGE: str(max(0, round(time.time() - first_sent_s)))}
                 async with leader.call(method, {**metadata, **age}) as upstream:
-                    await upstream.send_message(request, end=True)
+                    await upstream.send_message(subscription.begin() if subscription else request, end=True)
                     async for last in upstream:
                         if method.cardinality.server_streaming:
                             has_begun = True
-                            await calls.send(call, last)
+                            for message in subscription.news_in(last) if subscription else [last]:
+                                await calls.send(call, message)
             if last is not None and not method.cardinality.server_streaming:
                 await calls.send(call, last)
 
