@@ -1,18 +1,20 @@
 # A clone on a later pass was misparsed
 
-**How it showed.** An ingress clone of a resubmitted packet had 0x01 where `simple_switch` gives 0xaa. By that switch's source, a recirculated packet is treated alike.
+**Seen.** The independent review of what tenants use in 0.3.0: an ingress clone of a resubmitted packet had 0x01 where `simple_switch` gives
+0xaa. A recirculated packet is treated alike.
 
-**Cause.** It parses the clone anew, with the port by which the packet first came. Tasuki's clone takes the headers of the pass that made it.
+**Cause.** That switch parses the clone anew, with the port by which the packet first came. Tasuki's clone took the headers of the pass that
+made it.
 
-**Fix.** Where the parser goes by the port, the instance type or a preserved field, the program is refused, or its clones are left out if it has no session.
-**Support is still open:** the clone would need a pass of its own, and every envelope the first port.
+**Fix.** Where the parser goes by the port, the instance type or a preserved field, every envelope has the first port, and such a clone
+takes a pass of its own, in which it is parsed and skips ingress. At first any packet could use those extra passes, and a tester of the
+fixes saw 7 passes delivered where `max_passes` was 4. A count in the envelope would have made the program depend on `max_passes`. Instead,
+every other packet spends the clones' pass idle, so a packet's own passes always lie in the same layers of its routes. **Still open:** a
+program that recirculates, and whose deparser cannot rebuild the frame that came, is refused instead, or loses those clones if it has no
+session. The clone would need all of that frame carried beside the changed one.
 
-**Tried, and undone.** Giving the clone a pass of its own parsed it rightly, but a packet carries no count of the program's own passes. A tester
-of the fixes saw packets of 5 and 7 passes delivered where `max_passes` was 4, and a clone lost on a 16th pass. Another try needs that count
-in the envelope, and must refuse or lift the cap where twice `max_passes` less one exceeds 16.
+**Test.** `test_a_clone_on_a_later_pass_is_parsed_with_the_first_port`, `test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it`,
+`test_the_passes_of_clones_neither_use_up_max_passes_nor_add_to_it`, and one that is expected to fail.
 
-**Test.** `test_a_clone_that_simple_switch_would_parse_otherwise_is_refused_and_not_misparsed`, and one that is expected to fail.
-
-**Cost.** Such programs were accepted before.
-
-**Found by.** The independent review of what tenants use in 0.3.0.
+**Cost.** Such a program reserves room for twice `max_passes` less one. Each envelope has a byte and 9 bits more, and the clone's has at
+least a byte and 34 bits.

@@ -158,3 +158,13 @@ def test_every_kind_of_copy_and_pass_is_what_simple_switch_makes(seed):
     expected = interpret(program, entries, packets, max_passes=3)
     assert len(expected) > len(packets)
     assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)
+
+
+@needs_simple_switch
+@pytest.mark.parametrize("seed", [3, 10])
+def test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it(seed):
+    program = p4.load_program(source := replicating.everything(parser=replicating.steered_parser()))
+    entries, packets = draw(program, seed, count=24)
+    entries = with_replicas(program, entries, packets, seed)
+    expected = interpret(program, entries, packets, max_passes=2 * 4 - 1)
+    assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)

@@ -12,9 +12,10 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.errors import UnsupportedError
-from tasuki.fabric import Reason, Refusal
+from tasuki.fabric import Reason, Refusal, Service
 from tasuki.forwarding.packets import RELEASED, Event, Exit, PacketLoop, Rule, record
 from tasuki.p4 import Assign, op
+from tasuki.place import Chain
 from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits, tables_left_out
 from tasuki.workload import RMT
 from tests.support.chains import differences, loaded, on_simple_switch, split_at_random, through_engines
@@ -23,10 +24,11 @@ from tests.support.programs.drawing import MOST_PASSES, draw
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.replicating import WIDE_FIELDS
 from tests.support.programs.reshaping import reshaping_program
-from tests.support.programs.samples import OUT, SCRATCH, A, frame, out_of
+from tests.support.programs.samples import OUT, SCRATCH, A, B, frame, out_of
 from tests.support.simple_switch import interpret, needs_simple_switch, run_document
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
+SESSION_TO_PORT_3 = {"clone_session_id": 0, "replicas": [{"egress_port": 3}]}
 
 
 def check_random_split(program: p4.Program, seed: int) -> None:
@@ -190,7 +192,7 @@ def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_
     assert split_with_what_fits(cloning_wide_fields, partial(split_within, 999), first)[0] == program
 
 
-def cloning_on_a_later_pass(again: int, selecting_by: p4.Field) -> bytes:
+def cloning_on_a_later_pass(again: int, selecting_by: p4.Field, emitted=("h", "extra")) -> bytes:
     """A packet goes round once, and is then cloned in ingress. The parser takes `extra` by one field."""
     first_pass = op("==", p4.INSTANCE_TYPE, 0)
     asks = p4.If(first_pass, (replicating.request(again),), (replicating.request(replicating.CLONE),))
@@ -201,15 +203,65 @@ def cloning_on_a_later_pass(again: int, selecting_by: p4.Field) -> bytes:
         ),
         "extra": p4.ParserState("extra", (p4.Extract("extra"),)),
     }
-    source = replace(replicating.simple_program([asks], []), parser=p4.Parser("start", states))
+    source = replicating.simple_program([asks], [Assign(B, p4.valid("extra"))])
+    source = replace(source, parser=p4.Parser("start", states), deparser=emitted)
     return replicating.document(source, [])
 
 
 @pytest.mark.parametrize("again", [replicating.RESUBMIT, replicating.RECIRCULATE])
-def test_a_clone_that_simple_switch_would_parse_otherwise_is_refused_and_not_misparsed(again):
-    [reason] = split_within(46, p4.load_program(cloning_on_a_later_pass(again, p4.INGRESS_PORT))).reasons
+def test_a_clone_on_a_later_pass_is_parsed_with_the_first_port(again):
+    program = p4.load_program(cloning_on_a_later_pass(again, p4.INGRESS_PORT))
+    entries = p4.load_entries({"clone_session_entries": [SESSION_TO_PORT_3]}, program)
+    chain = split_within(46, program, stages=2)
+    passes = Chain.of("app", Service((), ()), chain).passes
+    segments = [(Segment(part), bank) for part, bank in loaded(program, chain, entries)]
+    runners = [segment.bind(segment.load_bank(bank)) for segment, bank in segments]
+    for first_port, clone_has_extra in ((1, 1), (2, 0)):
+        left = through_engines(runners, first_port, frame(), passes)
+        assert sorted((port, sent[2]) for port, sent in left) == [(0, 0), (3, clone_has_extra)]
+
+
+@pytest.mark.parametrize("max_passes", [1, 2, 4, 16])
+@pytest.mark.parametrize("is_the_clone_sent_round", [False, True])
+def test_the_passes_of_clones_neither_use_up_max_passes_nor_add_to_it(max_passes, is_the_clone_sent_round):
+    """A packet counts `a` down to 0, one in each pass. It is cloned in its last pass, or else in each."""
+    is_clone, clone = op("==", p4.INSTANCE_TYPE, 1), replicating.request(replicating.CLONE)
+    again = p4.If(op("!=", A, 0), (Assign(A, op("-", A, 1)), replicating.request(replicating.RECIRCULATE)))
+    if is_the_clone_sent_round:
+        ingress, egress = [clone], [p4.If(is_clone, (again,), (p4.Drop(),))]
+    else:
+        ingress, egress = [p4.If(op("==", A, 0), (clone,))], [again]
+    source = replace(replicating.simple_program(ingress, egress), parser=replicating.steered_parser())
+    program = p4.load_program(replicating.document(source, []))
+    entries = p4.load_entries({"clone_session_entries": [SESSION_TO_PORT_3]}, program)
+    passes = Chain.of("app", Service((), (), max_passes=max_passes), split_within(46, program)).passes
+
+    def ports_after(own_passes: int) -> set[int]:
+        outcomes = p4.Interpreter(program, entries).process_passes(1, frame(a=own_passes - 1), passes)
+        return {outcome.port for outcome in outcomes if outcome.frame}
+
+    assert ports_after(max_passes) == ({3} if is_the_clone_sent_round else {0, 3})
+    assert ports_after(max_passes + 1) == {p4.PASS_PORT}
+
+
+@pytest.mark.parametrize("again", [replicating.RESUBMIT, replicating.RECIRCULATE])
+def test_a_clone_takes_no_pass_of_its_own_where_every_pass_is_parsed_alike(again):
+    found = split_within(46, p4.load_program(cloning_on_a_later_pass(again, A)))
+    assert Chain.of("app", Service((), ()), found).passes == 2
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_clones_that_are_parsed_again_survive_random_cuts(seed):
+    check_random_split(p4.load_program(replicating.everything(parser=replicating.steered_parser())), seed)
+
+
+def cloning_a_frame_that_is_lost() -> p4.Program:
+    return p4.load_program(cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",)))
+
+
+def test_a_clone_that_cannot_be_parsed_again_is_refused_and_not_misparsed():
+    [reason] = split_within(46, cloning_a_frame_that_is_lost()).reasons
     assert (reason.code, reason.subjects) == ("unsupported", ("start",))
-    assert isinstance(split_within(46, p4.load_program(cloning_on_a_later_pass(again, A))), Split)
 
 
 def test_a_later_pass_is_counted_without_its_envelope():
@@ -220,7 +272,6 @@ def test_a_later_pass_is_counted_without_its_envelope():
     assert (switch.state.packets["seen", 0], switch.state.octets["seen", 0]) == (2, 2 * len(frame()))
 
 
-@pytest.mark.xfail(reason="Such a clone would need a pass of its own, and is refused instead.", strict=True)
-def test_a_clone_that_simple_switch_would_parse_with_the_first_port_is_supported():
-    program = p4.load_program(cloning_on_a_later_pass(replicating.RESUBMIT, p4.INGRESS_PORT))
-    assert isinstance(split_within(46, program), Split)
+@pytest.mark.xfail(reason="The frame that came is gone, so the clone cannot be parsed again.", strict=True)
+def test_a_clone_on_a_later_pass_is_supported_where_the_deparser_leaves_a_header_out():
+    assert isinstance(split_within(46, cloning_a_frame_that_is_lost()), Split)

@@ -54,6 +54,10 @@ class Service:
         """The port by which the program reaches its controller."""
         return next((port for port in self.ports if port.is_cpu), None)
 
-    def passes(self, *, can_ask_for_more: bool) -> int:
-        """Return how often a packet may go through a program, given whether that can send it back."""
-        return (self.max_passes or _USUAL_PASSES) if can_ask_for_more else 1
+    def passes(self, *, can_ask_for_more: bool, parses_clones_again: bool = False) -> int:
+        """Return how often a packet may go through a program, given whether that can send it back.
+
+        Where clones are parsed again, each of its passes but the first is followed by one for those.
+        """
+        own = (self.max_passes or _USUAL_PASSES) if can_ask_for_more else 1
+        return 2 * own - 1 if parses_clones_again else own

@@ -119,11 +119,12 @@ from tasuki.p4.program import (
     Verify,
     is_added,
 )
-from tasuki.p4.replication.envelopes import envelope_bytes
+from tasuki.p4.replication.envelopes import envelope_bytes, parses_clones_again
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
 from tasuki.p4.replication.rewriting import SESSION_TRUNCATION
 from tasuki.p4.replication.stash import WHOLE_ENVELOPES
 from tasuki.p4.replication.unused import unused_rows, unused_tables
+from tasuki.p4.replication.usage import state_steered_by
 from tasuki.p4.runtime import (
     RowReader,
     WrittenRow,
@@ -324,6 +325,7 @@ __all__ = [
     "most_writes",
     "op",
     "operands",
+    "parses_clones_again",
     "presets_in_bank",
     "rate_row",
     "rate_tables",
@@ -336,6 +338,7 @@ __all__ = [
     "row_id",
     "rows_for",
     "signature_of",
+    "state_steered_by",
     "statements_in",
     "stored",
     "unused_rows",

@@ -106,7 +106,9 @@ class Chain:
         cls, name: str, service: Service, split: Split, segments: tuple[ChainSegment, ...]
     ) -> "Chain":
         """Describes a split whose segments have been named."""
-        passes = service.passes(can_ask_for_more=split.envelope_bytes > 0)
+        passes = service.passes(
+            can_ask_for_more=split.envelope_bytes > 0, parses_clones_again=split.parses_clones_again
+        )
         metadata_bytes = TAG_BYTES + split.carried_bytes + split.envelope_bytes
         chain = cls(name, service, metadata_bytes, segments, passes, split.warnings, split.growth_bytes)
         return replace(chain, frame_limit_bytes=split.frame_limit_bytes)

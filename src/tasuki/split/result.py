@@ -100,6 +100,7 @@ class Split:
     warnings: tuple[Reason, ...] = ()
     growth_bytes: tuple[int, int] = (0, 0)
     frame_limit_bytes: int | None = None
+    parses_clones_again: bool = False
 
     def as_a_hint(self) -> "Split":
         """Keep only where a search may start, so that no segment of it is used again unchecked."""

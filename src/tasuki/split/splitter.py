@@ -98,7 +98,8 @@ def split(
     if isinstance(found, Refusal):
         return found
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
-    return replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes)
+    found = replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes)
+    return replace(found, parses_clones_again=p4.parses_clones_again(program))
 
 
 class _Judge:

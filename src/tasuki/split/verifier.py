@@ -10,7 +10,7 @@ from tasuki import p4
 from tasuki.fabric import Reason, Refusal
 from tasuki.p4.limits import MAX_PACKET_OPERATIONS
 from tasuki.p4.work import FRAME_BYTES, may_time_out, worst_case
-from tasuki.split.parsing import MOST_LOG_BYTES, state_steered_by
+from tasuki.split.parsing import MOST_LOG_BYTES
 
 _MOST_SUBJECTS = 8
 
@@ -67,10 +67,11 @@ def _clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
     """An ingress clone takes the headers of the pass that made it, and simple_switch would parse it anew.
 
     It would do so with the port by which the packet first came, and without what a later pass has preserved.
-    The two differ only if the parser goes by those.
+    The two differ only if the parser goes by those. Then the loader gives the clone a pass of its own, unless
+    the deparser cannot rebuild the frame that came.
     """
     sessions = program.tables().get(p4.INGRESS_SESSIONS)
-    if sessions is None:
+    if sessions is None or p4.parses_clones_again(program):
         return
     differing: set[p4.Field] = set()
     own_states = []
@@ -80,11 +81,12 @@ def _clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
         elif p4.Assign(p4.INGRESS_PORT, p4.Const(0)) in state.steps:
             differing.update(step.target for step in state.steps if isinstance(step, p4.Assign))
     differing = {field for field in differing - {p4.PACKET_LENGTH} if not p4.is_added(field.header)}
-    if differing and (steered := state_steered_by(differing, own_states, program)):
+    if differing and (steered := p4.state_steered_by(differing, own_states, program)):
         yield Reason(
             "unsupported",
             f"A packet that is resubmitted or recirculated cannot be cloned in ingress ({sessions.source}),"
-            f" since parser state {steered} goes by its port, its instance type or a preserved field.",
+            f" since parser state {steered} goes by its port, its instance type or a preserved field,"
+            " and the deparser does not emit all that the parser takes, as it came.",
             subjects=(steered,),
             remedy="Clone in egress, or make that choice in a control.",
         )

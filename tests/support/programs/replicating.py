@@ -67,7 +67,14 @@ def simple_program(ingress: list[p4.Statement], egress: list[p4.Statement]) -> p
     return replace(program, parser=p4.Parser("start", states), deparser=deparser)
 
 
-def everything(kept_too: Sequence[Field] = ()) -> bytes:
+def steered_parser() -> p4.Parser:
+    """It takes `extra` on odd ports. A later pass has port 0, unless it preserves the first."""
+    odd = p4.Case((p4.Masked(1, 1),), "extra")
+    start = p4.ParserState("start", (p4.Extract("h"),), (p4.INGRESS_PORT,), (odd,))
+    return p4.Parser("start", {"start": start, "extra": p4.ParserState("extra", (p4.Extract("extra"),))})
+
+
+def everything(kept_too: Sequence[Field] = (), parser: p4.Parser | None = None) -> bytes:
     """Each pipeline has three tables that may ask for anything. The frame shows all that a copy can see."""
     colour, x, hidden = Field("m", "colour"), Field("extra", "x"), Field("saved[0]", "value")
     seen = [p4.INSTANCE_TYPE, p4.INGRESS_PORT, p4.PACKET_LENGTH, SCRATCH, colour, samples.PARSER_ERROR]
@@ -115,6 +122,7 @@ def everything(kept_too: Sequence[Field] = ()) -> bytes:
         egress=nodes("out", common | in_egress, [*seen, p4.EGRESS_PORT, RID, GROUP]),
         checksums=(checksum,),
     )
+    program = replace(program, parser=parser or program.parser)
     return document(program, [SCRATCH, *kept_too], [p4.INGRESS_PORT, colour])
 
 

@@ -4,7 +4,12 @@ There is one envelope for each way to need another pass, so each holds only the 
 Only a packet that comes in by `PASS_PORT` is searched for one, and no host can send there.
 
 A recirculated or resubmitted packet is then parsed by the program's own parser. An egress clone is not: it
-keeps its headers as they were, so a second header lists which of them are in its frame.
+keeps its headers as they were, so a second header lists which of them are in its frame. An ingress clone
+that needs a pass of its own is parsed as if it had just come by its first port.
+
+That pass must not count towards `max_passes`, and only the routes know how many a packet has had. So in such
+a program every later pass is followed by one for its clones, which any other packet spends idle. A first byte
+in front of the envelope says so, and an idle pass takes all the rest for payload.
 """
 
 from collections import defaultdict
@@ -35,11 +40,12 @@ from tasuki.p4.program import (
     Program,
     Verify,
 )
-from tasuki.p4.replication.requests import Instance
+from tasuki.p4.replication.requests import FIRST_PORT, IS_LATER_PASS, Instance
 from tasuki.p4.statements import Assign, SetInvalid, SetValid, Statement
 
 _WAY = "way"
 _LISTING = "headers"
+_TURN, _IS_IDLE = "turn", "is_idle"
 _LENGTHS = f"{ADDED_PREFIX}lengths"
 _START = f"{ADDED_PREFIX}start"
 
@@ -60,7 +66,9 @@ class Envelopes:
         self.ways = list(dict.fromkeys(ways))
         self._way_bits = (len(self.ways) - 1).bit_length() if self.ways else 0
         self._framed = framed if any(way.instance is Instance.EGRESS_CLONE for way in ways) else ()
-        self._layouts = {str(number): self._layout(way) for number, way in enumerate(self.ways)}
+        self._has_turns = parses_clones_again(program)
+        self._layouts = {_TURN: _padded({_IS_IDLE: FieldType(1)})} if self._has_turns else {}
+        self._layouts |= {str(number): self._layout(way) for number, way in enumerate(self.ways)}
         # No expression gives a varbit's length, so the parser notes it.
         self.lengths: dict[str, FieldType] = {}
         for header in (program.headers[name] for name in self._framed):
@@ -85,6 +93,8 @@ class Envelopes:
         number = self.ways.index(way)
         header, listing = f"{OUTGOING_ENVELOPE}{number}", OUTGOING_ENVELOPE + _LISTING
         body: list[Statement] = [SetValid(header)]
+        if self._has_turns:
+            body += self.turn(is_idle=Const(0) if way.instance is Instance.UNPARSED_CLONE else IS_LATER_PASS)
         if self._way_bits:
             body.append(Assign(Field(header, _WAY), Const(number)))
         body += [Assign(Field(header, _slot(i)), value) for i, value in enumerate(values)]
@@ -93,6 +103,17 @@ class Envelopes:
             body += [Assign(Field(listing, _slot(i)), valid(name)) for i, name in enumerate(self._framed)]
             body += [Assign(Field(listing, name), Field(_LENGTHS, name)) for name in self.lengths]
         return body
+
+    @staticmethod
+    def turn(*, is_idle: Expression) -> list[Statement]:
+        """Ask for another pass, and say whether the packet is to spend it idle."""
+        header = OUTGOING_ENVELOPE + _TURN
+        return [SetValid(header), Assign(Field(header, _IS_IDLE), is_idle)]
+
+    @staticmethod
+    def is_idle() -> Expression:
+        header = INCOMING_ENVELOPE + _TURN
+        return op("and", valid(header), op("==", Field(header, _IS_IDLE), 1))
 
     def mark(self, way: Way) -> Statement:
         """Send the packet to `PASS_PORT`, with nothing in its envelope."""
@@ -125,8 +146,14 @@ class Envelopes:
             cases = [_case(number, self._way_bits, name) for number, name in enumerate(entrances[:-1])]
             key = Lookahead(0, self._way_bits)
             states.append(ParserState(first, (), (key,), tuple(cases), default=entrances[-1]))
+        if self._has_turns:
+            turn, name = INCOMING_ENVELOPE + _TURN, f"{_START}.{_TURN}"
+            idle = Case((Masked(1, 1),), None)
+            states.append(ParserState(name, (Extract(turn),), (Field(turn, _IS_IDLE),), (idle,), first))
+            first = name
         again = _case(PASS_PORT, self._program.bits(INGRESS_PORT), first)
-        states.append(ParserState(_START, (), (INGRESS_PORT,), (again,), default=own.start))
+        noting = (Assign(FIRST_PORT, INGRESS_PORT),) if parses_clones_again(self._program) else ()
+        states.append(ParserState(_START, noting, (INGRESS_PORT,), (again,), default=own.start))
         states += [*self._listed_headers(), *own.states.values()]
         return Parser(_START, {state.name: self._noting_lengths(state) for state in states})
 
@@ -145,15 +172,19 @@ class Envelopes:
         return _padded(layout)
 
     def _opening(self, way: Way, name: str, fix_length: bool) -> ParserState:
-        """An egress clone's fields are unpacked only in ingress, after the switch has set its own."""
+        """A clone's fields are unpacked only in ingress, after the switch has set its own."""
         is_clone = way.instance is Instance.EGRESS_CLONE
         names = [str(self.ways.index(way)), *([_LISTING] if is_clone and self._framed else [])]
         steps: list[ParserStep] = [Extract(INCOMING_ENVELOPE + each) for each in names]
         if fix_length:
             size_bytes = sum(Header(each, self._layouts[each]).fixed_bits // 8 for each in names)
+            size_bytes += self._has_turns
             steps.append(Assign(PACKET_LENGTH, op("-", PACKET_LENGTH, size_bytes)))
         if is_clone:
             return ParserState(name, tuple(steps), default=f"{_START}.has_0" if self._framed else None)
+        if way.instance is Instance.UNPARSED_CLONE:
+            steps.append(Assign(INGRESS_PORT, self.received(way)[FIRST_PORT]))
+            return ParserState(name, tuple(steps), default=self._program.parser.start)
         steps += [Assign(INGRESS_PORT, Const(0)), Assign(INSTANCE_TYPE, Const(way.instance.value))]
         steps += [Assign(field, source) for field, source in self.received(way).items()]
         return ParserState(name, tuple(steps), default=self._program.parser.start)
@@ -173,7 +204,13 @@ def envelope_bytes(program: Program) -> int:
     for name in program.deparser:
         if name.startswith(OUTGOING_ENVELOPE):
             sizes[name.removeprefix(OUTGOING_ENVELOPE)] = program.headers[name].fixed_bits // 8
-    return sizes.pop(_LISTING, 0) + max(sizes.values(), default=0)
+    return sizes.pop(_TURN, 0) + sizes.pop(_LISTING, 0) + max(sizes.values(), default=0)
+
+
+def parses_clones_again(program: Program) -> bool:
+    """Say whether an ingress clone that is made on a later pass takes one more, to be parsed."""
+    own = program.headers.get(FIRST_PORT.header)
+    return own is not None and FIRST_PORT.name in own.fields
 
 
 def check_frame_can_be_rebuilt(program: Program) -> None:

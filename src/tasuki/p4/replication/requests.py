@@ -22,16 +22,23 @@ RECIRCULATE = Field(COPY, "recirculate")
 SESSION = Field(COPY, "session")
 SESSION_BITS = 15
 
+FIRST_PORT = Field(COPY, "first_port")
+"""The port by which a packet's first pass came. A program has it only if its clones are parsed again."""
+IS_LATER_PASS = Field(COPY, "is_later_pass")
+"""In such a program: this is one of the passes that `max_passes` counts, and not the first."""
+
 
 class Instance(enum.IntEnum):
-    """simple_switch's values of instance_type."""
+    """simple_switch's values of instance_type, and two that no program sees."""
 
     NORMAL = 0
     INGRESS_CLONE = 1
     EGRESS_CLONE = 2
+    UNPARSED_CLONE = 3
     RECIRCULATED = 4
     MULTICAST = 5
     RESUBMITTED = 6
+    IDLE = 7
 
 
 def ask_for_clone(session: Expression, list_number: int) -> tuple[Statement, ...]:

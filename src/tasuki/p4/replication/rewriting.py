@@ -8,6 +8,9 @@ egress:   say what the copy is ─▶ the program's own ─▶ clone? ─▶ rec
 An ingress clone gets its headers back as they were noted, and so does a resubmitted packet, which skips
 egress. An egress clone skips ingress on its next pass. All that is added is glue, but for the tables that
 fan out and the truncation. The compiler sees through glue, so a noted header costs no bytes on a link.
+
+simple_switch parses an ingress clone anew, with the packet's first port and no preserved field. Where that
+could differ from how a later pass was parsed, such a clone skips egress, and then its next pass's ingress.
 """
 
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
@@ -23,6 +26,7 @@ from tasuki.p4.program import (
     EGRESS_RID,
     EGRESS_SESSIONS,
     EGRESS_SPEC,
+    INGRESS_PORT,
     INGRESS_SESSIONS,
     INSTANCE_TYPE,
     MCAST_GRP,
@@ -40,6 +44,8 @@ from tasuki.p4.replication.envelopes import Envelopes, Way, check_frame_can_be_r
 from tasuki.p4.replication.requests import (
     CLONE,
     COPY,
+    FIRST_PORT,
+    IS_LATER_PASS,
     RECIRCULATE,
     RESUBMIT,
     SESSION,
@@ -105,6 +111,12 @@ def _with_own_metadata(program: Program, lists: FieldLists) -> Program:
     return replace(program, headers={**program.headers, STANDARD_METADATA: standard, COPY: header})
 
 
+def _with_first_port(program: Program) -> Program:
+    own = program.headers[COPY]
+    added = {FIRST_PORT.name: program.type_of(INGRESS_PORT), IS_LATER_PASS.name: FieldType(1)}
+    return replace(program, headers={**program.headers, COPY: replace(own, fields={**own.fields, **added})})
+
+
 class _Rewriter:
     def __init__(self, program: Program, lists: FieldLists, without: Container[str]) -> None:
         self._program, self._lists = program, lists
@@ -121,6 +133,11 @@ class _Rewriter:
         self._read_anywhere = usage.read_from_arrival(program) | {EGRESS_SPEC, self._group}
         kept = {field for number in self._recirculations for field in lists[number - 1]}
         self._read_in_egress = usage.live_at_the_queue(program, kept & self._read_anywhere)
+
+        self._parses_clones = self._must_parse_clones_again()
+        self._always_kept = (FIRST_PORT,) if self._parses_clones else ()
+        if self._parses_clones:
+            program = self._program = _with_first_port(program)
 
         self._added_headers: dict[str, Header] = {}
         self._spare_fields: dict[str, FieldType] = {}
@@ -143,7 +160,7 @@ class _Rewriter:
         own = program.headers[COPY]
         added = [replace(own, fields={**own.fields, **self._spare_fields}), *envelopes.headers()]
         checksums = program.checksums
-        if self._resubmissions or self._egress_clones:
+        if self._resubmissions or self._egress_clones or self._parses_clones:
             is_due = op("not", _SKIPS_CHECKSUMS)
             checksums = tuple(replace(c, condition=op("and", is_due, c.condition)) for c in checksums)
         return replace(
@@ -159,10 +176,26 @@ class _Rewriter:
 
     # What each way keeps
 
+    def _must_parse_clones_again(self) -> bool:
+        """Where the frame cannot be rebuilt for that, the splitter's verifier refuses the clones."""
+        program, ways_back = self._program, (*self._resubmissions, *self._recirculations)
+        if not self._ingress_clones or not ways_back:
+            return False
+        differing = {INGRESS_PORT, INSTANCE_TYPE}.union(*(self._lists[number - 1] for number in ways_back))
+        states = list(program.parser.states.values())
+        if usage.state_steered_by(differing - {PACKET_LENGTH}, states, program) is None:
+            return False
+        try:
+            check_frame_can_be_rebuilt(program)
+        except UnsupportedError:
+            return False
+        return True
+
     def _ways(self) -> Iterator[Way]:
         yield from (self._way_back(Instance.RESUBMITTED, number) for number in self._resubmissions)
         yield from (self._way_back(Instance.RECIRCULATED, number) for number in self._recirculations)
         yield from map(self._egress_clone_way, self._egress_clones)
+        yield from map(self._unparsed_clone_way, self._ingress_clones if self._parses_clones else ())
 
     def _preserved(self, number: int, wanted: Iterable[Field | None]) -> list[Field]:
         fields = sorted(set(self._lists[number - 1]).intersection(wanted))
@@ -172,14 +205,23 @@ class _Rewriter:
         return fields
 
     def _way_back(self, instance: Instance, number: int) -> Way:
-        return Way(
-            instance, tuple(self._preserved(number, self._read_anywhere - {INSTANCE_TYPE, PACKET_LENGTH}))
-        )
+        preserved = self._preserved(number, self._read_anywhere - {INSTANCE_TYPE, PACKET_LENGTH})
+        return Way(instance, (*preserved, *self._always_kept))
+
+    def _from_the_session(self) -> list[Field]:
+        return [_PORT, _CLONE_BYTES, *([_RID] if self._rid in self._read_in_egress else [])]
+
+    def _kept_by_ingress_clone(self, number: int) -> list[Field]:
+        emitted = (field for name in self._program.deparser for field in self._fields_of(name))
+        return self._preserved(number, self._read_in_egress.union(emitted) - _SET_BY_THE_QUEUE - {self._rid})
+
+    def _unparsed_clone_way(self, number: int) -> Way:
+        kept = self._kept_by_ingress_clone(number)
+        return Way(Instance.UNPARSED_CLONE, (*self._from_the_session(), *kept, FIRST_PORT))
 
     def _egress_clone_way(self, number: int) -> Way:
-        from_the_session = [_PORT, _CLONE_BYTES, *([_RID] if self._rid in self._read_in_egress else [])]
         kept = TICKET if self._stash else self._kept_by_egress_clone(number)
-        return Way(Instance.EGRESS_CLONE, (*from_the_session, *kept))
+        return Way(Instance.EGRESS_CLONE, (*self._from_the_session(), *kept, *self._always_kept))
 
     def _kept_by_egress_clone(self, number: int) -> list[Field]:
         """It keeps its headers. So it needs the preserved fields, and what egress reads outside its frame."""
@@ -221,9 +263,14 @@ class _Rewriter:
             start = editor.do([noting for noting, _ in self._notes()], start)
         start = editor.do(self._envelopes.discard(), start)
         for way in self._envelopes.ways:
-            if way.instance is Instance.EGRESS_CLONE:
-                is_clone = valid(self._envelopes.incoming(way))
-                start = editor.branch(is_clone, self._receive_egress_clone(editor, way), start)
+            came_this_way = valid(self._envelopes.incoming(way))
+            if way.instance in (Instance.EGRESS_CLONE, Instance.UNPARSED_CLONE):
+                start = editor.branch(came_this_way, self._receive_clone(editor, way), start)
+            if self._parses_clones and way.instance is not Instance.UNPARSED_CLONE:
+                start = editor.do_if(came_this_way, [Assign(IS_LATER_PASS, Const(1))], start)
+        if self._parses_clones:
+            idling = editor.do(self._passing_egress_by(Instance.IDLE), None)
+            start = editor.branch(self._envelopes.is_idle(), idling, start)
         if self._clones_measure_themselves:
             start = editor.do([Assign(_ARRIVAL_BYTES, PACKET_LENGTH)], start)
         return editor.finish(start)
@@ -244,18 +291,18 @@ class _Rewriter:
         kept = {f for n in self._resubmissions for f in self._way_back(Instance.RESUBMITTED, n).fields}
         body: list[Statement] = [Assign(self._spare("kept", field), field) for field in sorted(kept)]
         body += [restoring for _, restoring in self._notes()]
-        body += [_send_to(0), *self._becoming(Instance.RESUBMITTED)]
-        if priority := self._program.intrinsic(PRIORITY):
-            body.append(Assign(priority, _ZERO))
+        body += self._passing_egress_by(Instance.RESUBMITTED)
         return editor.branch(op("!=", RESUBMIT, 0), editor.do(body, None), otherwise)
+
+    def _passing_egress_by(self, instance: Instance) -> list[Statement]:
+        priority = self._program.intrinsic(PRIORITY)
+        return [_send_to(0), *self._becoming(instance), *([Assign(priority, _ZERO)] if priority else [])]
 
     def _clone_in_ingress(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
         """Set the preserved fields aside, start afresh, and put them back."""
         if not self._ingress_clones:
             return otherwise
-        emitted = (field for name in self._program.deparser for field in self._fields_of(name))
-        wanted = self._read_in_egress.union(emitted) - _SET_BY_THE_QUEUE - {self._rid}
-        preserved = {number: self._preserved(number, wanted) for number in self._ingress_clones}
+        preserved = {number: self._kept_by_ingress_clone(number) for number in self._ingress_clones}
         start = None
         for number, fields in preserved.items():
             putting_back = [Assign(field, self._spare("kept", field)) for field in fields]
@@ -263,14 +310,18 @@ class _Rewriter:
         all_preserved = sorted({field for fields in preserved.values() for field in fields})
         body: list[Statement] = [Assign(self._spare("kept", field), field) for field in all_preserved]
         body += [restoring for _, restoring in self._notes()]
-        body += self._forgetting_metadata()
-        body += self._addressing_clone(Instance.INGRESS_CLONE)
-        start = editor.do(body, start)
+        afresh = [*self._forgetting_metadata(), *self._addressing_clone(Instance.INGRESS_CLONE)]
+        if self._parses_clones:
+            to_be_parsed = editor.do(self._passing_egress_by(Instance.UNPARSED_CLONE), None)
+            start = editor.do(body, editor.branch(IS_LATER_PASS, to_be_parsed, editor.do(afresh, start)))
+        else:
+            start = editor.do([*body, *afresh], start)
         return _looking_up_session(editor, INGRESS_SESSIONS, self._program.ingress, start, otherwise)
 
-    def _receive_egress_clone(self, editor: PipelineEditor, way: Way) -> str | None:
+    def _receive_clone(self, editor: PipelineEditor, way: Way) -> str | None:
         received = self._envelopes.received(way)
-        addressing = editor.do(self._addressing_clone(Instance.EGRESS_CLONE), None)
+        instance = Instance.INGRESS_CLONE if way.instance is Instance.UNPARSED_CLONE else way.instance
+        addressing = editor.do(self._addressing_clone(instance), None)
         return editor.do(self._forgetting_metadata(), _restoring(editor, received, addressing))
 
     def _notes(self) -> Iterator[tuple[Statement, Statement]]:
@@ -330,12 +381,24 @@ class _Rewriter:
         start = editor.do(opening, start)
         if self._resubmissions:
             start = editor.branch(op("not", _is(Instance.RESUBMITTED)), start, self._pack_resubmitted(editor))
+        if self._parses_clones:
+            start = editor.branch(_is(Instance.UNPARSED_CLONE), self._pack_unparsed_clone(editor), start)
+            going_on = [Assign(_SKIPS_CHECKSUMS, Const(1)), *self._envelopes.turn(is_idle=_ZERO)]
+            start = editor.branch(_is(Instance.IDLE), editor.do(going_on, None), start)
         return editor.finish(start)
 
     def _give_up_clone(self, editor: PipelineEditor) -> str | None:
         """Ask for another pass with an empty frame, as no other packet can. A drop would be the program's."""
         way = self._egress_clone_way(self._egress_clones[0])
         return editor.do([self._envelopes.mark(way), Truncate(_ZERO)], None)
+
+    def _pack_unparsed_clone(self, editor: PipelineEditor) -> str | None:
+        start = None
+        for number in self._ingress_clones:
+            way = self._unparsed_clone_way(number)
+            values = [field if field.header == COPY else self._spare("kept", field) for field in way.fields]
+            start = editor.do_if(op("==", CLONE, number), self._envelopes.pack(way, values), start)
+        return editor.do([Assign(_SKIPS_CHECKSUMS, Const(1))], start)
 
     def _pack_resubmitted(self, editor: PipelineEditor) -> str | None:
         start = None

@@ -10,6 +10,7 @@ from tasuki.p4.program import (
     Conditional,
     Extract,
     ExtractNext,
+    ParserState,
     ParserStep,
     Program,
     Verify,
@@ -94,6 +95,34 @@ def read_from_arrival(program: Program) -> set[Field]:
             case Verify(condition, error):
                 read |= fields_in(condition) | fields_in(error)
     return read
+
+
+def state_steered_by(fields: set[Field], states: Sequence[ParserState], program: Program) -> str | None:
+    """Name a state in which these fields may decide, however indirectly, what becomes of the headers."""
+    flows = {state.name: [_flow(step, program) for step in state.steps] for state in states}
+    derived, size = set(fields), 0
+    while size < (size := len(derived)):
+        for read, written in (flow for own in flows.values() for flow in own):
+            if not read.isdisjoint(derived):
+                derived |= written
+    for state in states:
+        deciding = {key for key in state.keys if isinstance(key, Field)}
+        for read, written in flows[state.name]:
+            if not written or not all(program.headers[field.header].metadata for field in written):
+                deciding |= read
+        if not deciding.isdisjoint(derived):
+            return state.name
+    return None
+
+
+def _flow(step: ParserStep, program: Program) -> tuple[set[Field], set[Field]]:
+    """Return what a step reads, and what it writes by other means than extracting."""
+    match step:
+        case Extract(varbit_bits=bits) | ExtractNext(varbit_bits=bits) | Advance(bits):
+            return fields_in(bits) if bits else set(), set()
+        case Verify(condition, error):
+            return fields_in(condition) | fields_in(error), set()
+    return access.reads(step, program) | access.implicit_reads(step, program), written_by([step], program)
 
 
 def _parser_steps(program: Program) -> Iterator[ParserStep]:

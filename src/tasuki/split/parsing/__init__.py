@@ -1,7 +1,7 @@
 """Makes a program's parser fit to be run by every segment, and says what it proves. Start at `wire.py`."""
 
 from tasuki.split.parsing.constants import Constants, parser_constants
-from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts, read_while_absent, state_steered_by
+from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts, read_while_absent
 from tasuki.split.parsing.jumbo import frame_limit_bytes
 from tasuki.split.parsing.lengths import PARSED_BYTES, noting_copied_lengths, noting_lengths, varbit_bits
 from tasuki.split.parsing.loops import MOST_LOG_BYTES
@@ -37,7 +37,6 @@ __all__ = [
     "parser_constants",
     "parser_facts",
     "read_while_absent",
-    "state_steered_by",
     "step_reads",
     "step_writes",
     "varbit_bits",

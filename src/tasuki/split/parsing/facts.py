@@ -1,6 +1,6 @@
 """What the parser reads and writes, and what it proves about the headers that it extracts."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import p4
@@ -125,25 +125,6 @@ def read_while_absent(program: p4.Program) -> set[str]:
                 surely_extracted[later] = narrowed
                 pending.append(later)
     return {name for name in found if not name.startswith(PREFIX)}
-
-
-def state_steered_by(
-    fields: set[p4.Field], states: Sequence[p4.ParserState], program: p4.Program
-) -> str | None:
-    """Name a state in which these fields may decide, however indirectly, what becomes of the headers."""
-    flows = {
-        s.name: [(step_reads(step, program), step_writes(step, program)) for step in s.steps] for s in states
-    }
-    sources = _sources(flow for own in flows.values() for flow in own)
-    derived = fields | {field for field, made_of in sources.items() if not made_of.isdisjoint(fields)}
-    for state in states:
-        deciding = {key for key in state.keys if isinstance(key, p4.Field)}
-        for reads, writes in flows[state.name]:
-            if not writes or not all(program.headers[field.header].metadata for field in writes):
-                deciding |= reads
-        if not deciding.isdisjoint(derived):
-            return state.name
-    return None
 
 
 def _sources(flows: Iterable[tuple[set[p4.Field], set[p4.Field]]]) -> dict[p4.Field, set[p4.Field]]:
