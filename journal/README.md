@@ -391,6 +391,7 @@ Some of these name a part that is still open.
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
 - [Earlier drops hid the packets that a restore lost](bug-earlier-drops-hid-what-a-restore-lost.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
+- [Egress never ran for a copy to port 511](bug-egress-never-ran-for-a-copy-to-port-511.md)
 - [Every flip sent each register whole to its standby](bug-every-flip-sent-registers-whole.md)
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)

@@ -168,3 +168,32 @@ def test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it(seed):
     entries = with_replicas(program, entries, packets, seed)
     expected = interpret(program, entries, packets, max_passes=2 * 4 - 1)
     assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)
+
+
+TO_THE_DROP_PORT = {
+    "multicast_group_entries": [{"multicast_group_id": 5, "replicas": [{"egress_port": p4.DROP_PORT}]}],
+    "clone_session_entries": [{"clone_session_id": 0, "replicas": [{"egress_port": p4.DROP_PORT}]}],
+}
+ASKING_FOR_A_COPY = [([Assign(GROUP, Const(5))], []), ([request(CLONE)], []), ([], [request(CLONE)])]
+
+
+@pytest.mark.parametrize(("ingress", "egress"), ASKING_FOR_A_COPY)
+def test_egress_runs_for_a_copy_to_the_drop_port_which_then_goes_nowhere(ingress, egress):
+    counting = p4.If(op("==", p4.EGRESS_PORT, p4.DROP_PORT), (p4.Count("seen", Const(0)),))
+    program = switch(ingress, [*map(once, egress), counting]).program
+    interpreter = p4.Interpreter(program, p4.load_entries(TO_THE_DROP_PORT, program))
+    left = [each.port for each in interpreter.process_passes(1, frame(), 2) if not each.dropped]
+    assert interpreter.state.packets == {("seen", 0): 1}
+    assert left == ([] if ingress[:1] == [Assign(GROUP, Const(5))] else [0])
+
+
+@needs_simple_switch
+@pytest.mark.parametrize(("ingress", "egress"), ASKING_FOR_A_COPY)
+def test_simple_switch_too_lets_egress_send_such_a_copy_round(ingress, egress):
+    again = p4.If(op("==", p4.EGRESS_PORT, p4.DROP_PORT), (Assign(OUT, Const(7)), request(RECIRCULATE)))
+    first = [p4.If(op("!=", OUT, 7), tuple(each)) for each in (ingress, [*map(once, egress)])]
+    source = replicating.document(replicating.simple_program(first[:1], [first[1], again]))
+    program, packets = p4.load_program(source), [(1, frame())]
+    entries = p4.load_entries(TO_THE_DROP_PORT, program)
+    expected = interpret(program, entries, packets, max_passes=3)
+    assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)

@@ -17,6 +17,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from tasuki.errors import UnsupportedError
+from tasuki.p4.access import arrays
 from tasuki.p4.expressions import VALID, Const, Expression, Field, Param, op, valid
 from tasuki.p4.faults import Place
 from tasuki.p4.program import (
@@ -35,8 +36,10 @@ from tasuki.p4.program import (
     STANDARD_METADATA,
     FieldType,
     Header,
+    Node,
     Pipeline,
     Program,
+    Table,
 )
 from tasuki.p4.replication import groups, usage
 from tasuki.p4.replication.editing import PipelineEditor
@@ -68,6 +71,8 @@ _ARRIVAL_BYTES = Field(COPY, "arrival_bytes")
 _IS_TRUNCATED, _MOST_BYTES = Field(COPY, "is_truncated"), Field(COPY, "most_bytes")
 _LEFT_INGRESS, _LEFT_EGRESS = Field(COPY, "left_ingress"), Field(COPY, "left_egress")
 _SKIPS_CHECKSUMS = Field(COPY, "skips_checksums")
+# A copy for the drop port passes the queue by another, since egress runs for it as for any copy.
+_IS_FOR_DROP_PORT = Field(COPY, "is_for_drop_port")
 # It takes mcast_grp's place with the switch, and stays 0. simple_switch can read it only in this header.
 _NO_GROUP = Field(STANDARD_METADATA, f"{ADDED_PREFIX}no_group")
 
@@ -127,6 +132,9 @@ class _Rewriter:
         self._resubmissions = lists_asked_for(RESUBMIT, ingress)
         self._recirculations = lists_asked_for(RECIRCULATE, program.nodes())
         self._truncates = any(isinstance(s, Truncate) for s in usage.all_statements(program))
+        has_replicas = bool(self._group or self._ingress_clones or self._egress_clones)
+        sends_on = bool(self._egress_clones or self._recirculations)
+        self._minds_drop_port = has_replicas and (sends_on or any(map(_keeps_state, egress)))
         self._written_in_ingress = usage.written_by(ingress, program)
 
         # A copy need keep, or forget, only what something will read.
@@ -141,6 +149,8 @@ class _Rewriter:
 
         self._added_headers: dict[str, Header] = {}
         self._spare_fields: dict[str, FieldType] = {}
+        if self._minds_drop_port:
+            self._spare_fields[_IS_FOR_DROP_PORT.name] = FieldType(1)
         with Place("at", source_of_request(CLONE, egress)):
             framed = self._framed() if self._egress_clones else ()
         self._stash = self._new_stash() if WHOLE_ENVELOPES in without else None
@@ -279,7 +289,7 @@ class _Rewriter:
         """The packet itself is dropped, and so is one whose group has no row."""
         if self._group is None:
             return None
-        body = [Assign(EGRESS_SPEC, Param(0)), *self._becoming(Instance.MULTICAST)]
+        body = [*self._sending_copy_to(Param(0)), *self._becoming(Instance.MULTICAST)]
         if self._rid:
             body.append(Assign(self._rid, Param(1)))
         table = editor.add(groups.groups_table(self._group, body, None))
@@ -356,7 +366,16 @@ class _Rewriter:
 
     def _addressing_clone(self, instance: Instance) -> list[Statement]:
         rid = [Assign(self._rid, _RID)] if self._rid and self._rid in self._read_in_egress else []
-        return [Assign(EGRESS_SPEC, _PORT), *rid, *self._becoming(instance)]
+        return [*self._sending_copy_to(_PORT), *rid, *self._becoming(instance)]
+
+    def _sending_copy_to(self, port: Expression) -> list[Statement]:
+        if not self._minds_drop_port:
+            return [Assign(EGRESS_SPEC, port)]
+        is_drop_port = op("==", port, DROP_PORT)
+        return [
+            Assign(_IS_FOR_DROP_PORT, op("?", is_drop_port, 1, 0)),
+            Assign(EGRESS_SPEC, op("?", is_drop_port, 0, port)),
+        ]
 
     def _becoming(self, instance: Instance) -> list[Statement]:
         """A copy inherits no request to recirculate, and no truncation."""
@@ -367,7 +386,10 @@ class _Rewriter:
 
     def _egress(self) -> Pipeline:
         editor = PipelineEditor("egress")
-        ending = self._clone_in_egress(editor, self._recirculate(editor, self._truncate(editor)))
+        ending = self._truncate(editor)
+        if self._minds_drop_port:
+            ending = editor.do_if(_IS_FOR_DROP_PORT, [_send_to(DROP_PORT)], ending)
+        ending = self._clone_in_egress(editor, self._recirculate(editor, ending))
         start = editor.embed(self._program.egress, self._replace_statement, _LEFT_EGRESS, ending)
         if self._stash:
             restored = _restoring(editor, self._stash.fetched(), start)
@@ -376,6 +398,8 @@ class _Rewriter:
         if self._clones_measure_themselves:
             is_clone = op("or", _is(Instance.INGRESS_CLONE), _is(Instance.EGRESS_CLONE))
             start = editor.do_if(is_clone, [Assign(PACKET_LENGTH, _ARRIVAL_BYTES)], start)
+        if self._minds_drop_port and EGRESS_PORT in self._read_in_egress:
+            start = editor.do_if(_IS_FOR_DROP_PORT, [Assign(EGRESS_PORT, Const(DROP_PORT))], start)
         opening = [Assign(INSTANCE_TYPE, _INSTANCE)] * (INSTANCE_TYPE in self._read_in_egress)
         opening += [Assign(CLONE, _ZERO)] * bool(self._egress_clones)
         start = editor.do(opening, start)
@@ -488,6 +512,10 @@ def _looking_up_session(
     table = groups.sessions_table(name, noting, clone=clone, original=original)
     table = replace(table, source=source_of_request(CLONE, asking.nodes.values()))
     return editor.branch(op("!=", CLONE, 0), editor.add(table), original)
+
+
+def _keeps_state(node: Node) -> bool:
+    return isinstance(node, Table) and bool(arrays(node) or node.direct_counter or node.direct_meter)
 
 
 def _send_to(port: int) -> Statement:
