@@ -86,6 +86,5 @@ def test_segments_that_fit_one_switch_only_if_they_are_packed_together_are_place
     assert placed(fabric, chain).hosts() == {"a"}
 
 
-@pytest.mark.xfail(reason="The searches are bounded, and miss a few placements on nearly full fabrics.")
 def test_no_refusal_is_needless_where_moving_the_others_would_make_room():
     assert not [verdict for verdict in needless.play(35) if verdict.has_placement and not verdict.was_placed]

@@ -12,6 +12,7 @@ from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, is_live, progress
 from tests.rollout.test_schedules import with_a_large
+from tests.simulator import needless
 from tests.simulator.promises import BrokenPromiseError
 
 
@@ -133,3 +134,8 @@ def test_two_spares_that_a_failure_has_delayed_do_not_wait_for_each_others_switc
     for spare in sorted(spares):
         cluster.wiring.start(spare)
     cluster.settle()
+
+
+@pytest.mark.xfail(reason="The rehearsal moves only the traffic that a drain or a flip itself must move.")
+def test_no_edit_is_refused_that_an_exhaustive_search_can_place():
+    assert ("edit", "needless") not in needless.play(62)

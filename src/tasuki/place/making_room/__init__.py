@@ -16,6 +16,9 @@ from tasuki.place.search import Effort
 _SEARCHES = 10
 """The whole effort, in thorough searches."""
 
+_NEGOTIATIONS, _SEEDS_APART = 4, 1000
+"""One that goes round in circles ends with effort left. Another start may not meet that circle."""
+
 
 @dataclass(frozen=True, slots=True)
 class RoomMade:
@@ -55,12 +58,15 @@ def make_room(
     """
     before = dict(bookings.placed)
     effort = Effort(min(most_ms, _SEARCHES * thorough_ms(network)))
-    wishes = Wishes(network, bookings, avoid, seed, effort)
-    search = move_aside if bookings.running else negotiate
-    try:
-        steps = search(wishes, chain, fixed or Occupancy(), other_splits or {})
-    finally:
-        bookings.restore(before)
+    search, starts = (move_aside, 1) if bookings.running else (negotiate, _NEGOTIATIONS)
+    for start in range(starts):
+        wishes = Wishes(network, bookings, avoid, seed + _SEEDS_APART * start, effort)
+        try:
+            steps = search(wishes, chain, fixed or Occupancy(), other_splits or {})
+        finally:
+            bookings.restore(before)
+        if steps is not None or effort.is_spent or not wishes.failures:
+            break
     if steps is None:
         return NoRoom({name: wishes.last_room[name] for name, _ in wishes.failures.most_common()})
     *moves, (_, placement) = steps
