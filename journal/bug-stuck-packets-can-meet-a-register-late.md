@@ -15,13 +15,14 @@ once it is taken for dead, or for a silent switch. By the end of that wait a lea
 reordered a flow at its register, and none of 1 to 5.8 s does now.
 
 **What is open.**
-- Within one set of routes, a backup or a hop that returns takes later packets at once, while earlier ones are inside a silent switch or stuck behind
-  another hop. A backup that waited would stop every flow at each failure, until a leader had looked.
+- Within one set of routes it is [mostly mended](bug-a-change-of-hop-reordered-a-register.md). A backup still passes packets that are inside a link which is silent too, or wait for one,
+  if that link comes back before their switch has noticed that it has lost its source. Only a number in each packet would show those.
+  It also passes those that a standby has buffered unrun.
 - Each wait ends after 2 s. Stuck packets outlast it if there is no leader, or their switch is out of its reach, or they wait for a switch that is being reprogrammed.
   So they do if an owner has waited for them in a flip and the next routes have no way for them either.
 
 **Test.** `…meet_their_register_first` in `tests/forwarding/test_order.py`, and in `tests/rollout/test_order.py` the first and the last.
-`test_a_backup_does_not_take_later_packets_to_a_register_ahead_of_those_on_a_switch` is expected to fail.
+`test_a_packet_that_is_inside_a_cut_link_does_not_come_out_behind_later_ones` in `tests/forwarding/test_overtaking.py` is expected to fail.
 
 **Cost.** After such failures a deployment's ports, or its registers' owners, stand still for up to 2 s in one generation, and so do a controller's writes to those registers.
 The repair takes more route entries. Stored: `Wait.holds_ports`. Protocol: `awaited_resumes` in routes.

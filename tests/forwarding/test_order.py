@@ -4,11 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, UNRUN, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, UNRUN, Deliver, Export, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
+from tasuki.forwarding.messages import Stuck
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
-from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateful, stateless
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateless
 from tests.support.network import Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
@@ -311,22 +312,6 @@ def test_deliveries_whose_waits_end_together_keep_their_order():
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
-@pytest.mark.xfail(reason="Within one set of routes, a backup waits for nothing.", strict=True)
-def test_a_backup_does_not_take_later_packets_to_a_register_ahead_of_those_on_a_switch():
-    scene = Scene(stateful(1, "b"))
-    for neighbour in "bcd":
-        scene.cut("a", neighbour)
-    scene.send("west", VNI, frame(0, 0))
-    scene.step("west", "a")
-    scene.cut("west", "a")
-    scene.send("west", VNI, frame(0, 1))
-    scene.run()
-    scene.retry("a")
-    ticks(scene, 4)
-    assert [packet.number for _, packet in scene.delivered] == [0, 1]
-    assert scene.counts_are_exact()
-
-
 def test_packets_that_a_flip_leaves_on_a_switch_meet_their_register_first():
     def with_a_register(generation, leaf):
         graph = Graph(generation, registers=(COUNT,))
@@ -353,3 +338,70 @@ def test_packets_that_a_flip_leaves_on_a_switch_meet_their_register_first():
     ticks(scene, 4)
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
     assert scene.counts_are_exact()
+
+
+@pytest.mark.parametrize("would_wait", [False, True])
+def test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet(would_wait):
+    scene, second = Scene(stateless(1)), stateless(2)
+    if would_wait:
+        graph = Graph(2)
+        graph.add("west", Ingress(1, (1.0,)), {0: ()})
+        second = {"west": replace(graph.routes()["west"], waits=((0, 0),))}
+    scene.prepare(second)
+    cut_off_and_buffer(scene, 3 * TURN_PACKETS)
+    scene.nodes["west"].commit("tenant", (1, 2))
+    scene.nodes["west"].advance()
+    let_them_go_while_more_come(scene)
+    scene.prepare(stateless(3))
+    scene.commit("west", "tenant", (1, 2, 3))
+    ticks(scene, 8)
+    assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+
+
+def through(leaf: str, generation: int) -> Graph:
+    """The owner is b."""
+    graph = Graph(generation, registers=(COUNT,))
+    run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add(leaf, Forward(), {0: (run,)}),)})
+    return graph
+
+
+def with_a_packet_stuck_on_a() -> Scene:
+    scene = Scene(through("a", 1).routes())
+    scene.cut("a", "b")
+    scene.send("west", VNI, frame(0, 0))
+    scene.run()
+    return scene
+
+
+def test_an_owner_whose_waits_end_together_runs_the_earliest_packets_first():
+    """Its cells come late, since a switch on their way is short of a core."""
+    scene, graph = with_a_packet_stuck_on_a(), through("c", 2)
+    late = graph.add("b", Run(0, 1, rank=(1, 0)), {2: (graph.add("east", Deliver(2, rank=(1, 0))),)})
+    graph.add("a", Resume(1, 0, 0), {0: (late,)})
+    graph.stream("db", Export((COUNT,), hand_over=True), (COUNT,))
+    scene.prepare(graph.routes())
+    scene.paused.add("d")
+    scene.commit("west", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 50)
+    scene.resume("d")
+    ticks(scene, 4)
+    by_number = sorted((packet.number, packet.steps[0].counts["count"]) for _, packet in scene.delivered)
+    assert by_number == [(0, 1), (1, 2)]
+
+
+def test_a_switch_that_tells_of_stuck_packets_only_after_their_routes_were_removed_is_heeded():
+    scene, second = Scene(through("a", 1).routes()), through("c", 2).routes()
+    scene.prepare(second)
+    scene.flip(second)
+    scene.run()
+    scene.remove("b", 1)
+    scene.nodes["b"].receive("c", Stuck("tenant", 1, "a", 1, frozenset([None])))
+    third = through("c", 3).routes()
+    scene.prepare(third)
+    scene.flip(third)
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 4)
+    assert not scene.nodes["b"].cells(COUNT.id).values

@@ -23,6 +23,7 @@ from tasuki.forwarding import (
     Register,
     Run,
 )
+from tasuki.forwarding.entries import ordered_groups
 from tasuki.workload import RMT
 
 VNI = 7001
@@ -64,24 +65,28 @@ class Graph:
     def routes(self):
         return {node: self._routes_of(node) for node in self._entries}
 
-    def _routes_of(self, node):
-        entries = tuple(
+    def _entries_of(self, node):
+        return tuple(
             Entry(action, groups, tuple(self._sources[Hop(node, i)]), watched)
             for i, (action, groups, watched) in enumerate(self._entries[node])
         )
+
+    def _routes_of(self, node):
+        entries = {name: self._entries_of(name) for name in self._entries}
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)
         bindings, hosts = {0: self._binding}, self._segment_hosts()
         return NodeRoutes(
             "tenant",
             self.generation,
-            entries,
+            entries[node],
             first_tags,
             bindings,
             ports,
             TENANT_MTU_BYTES,
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
+            ordered_groups=ordered_groups(entries, [0] if self._binding.registers else [])[node],
             growth_bytes=self._growth_bytes,
             segment_hosts=hosts if self._growth_bytes and any(node in each for each in hosts) else (),
         )

@@ -1,6 +1,7 @@
 """Route entries: the vertices of the acyclic graph that a generation's packets follow."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -148,3 +149,24 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
         if self.to_port != BY_GROUP:
             return self.to_port
         return group if group < PASS_PORT else None
+
+
+def ordered_groups(
+    entries: Mapping[str, Sequence[Entry]], stateful_segments: Container[int]
+) -> dict[str, dict[int, tuple[int, ...]]]:
+    """Finds, by node and entry, the groups from which packets come to a `Run` of one of these segments."""
+    groups_before: dict[Hop, list[tuple[Hop, int]]] = defaultdict(list)
+    ahead = []
+    for node, of_node in entries.items():
+        for index, entry in enumerate(of_node):
+            if isinstance(entry.action, Run) and entry.action.segment in stateful_segments:
+                ahead.append(Hop(node, index))
+            for group, hops in entry.groups.items():
+                for hop in hops if group != TO_STANDBY else ():
+                    groups_before[hop].append((Hop(node, index), group))
+    found: dict[str, dict[int, tuple[int, ...]]] = {node: {} for node in entries}
+    while ahead:
+        for at, group in groups_before.pop(ahead.pop(), ()):
+            found[at.node][at.entry] = tuple(sorted({group, *found[at.node].get(at.entry, ())}))
+            ahead.append(at)
+    return found

@@ -76,6 +76,34 @@ class Doubt(_Message, frozen=True):
     generation: int
 
 
+class Flush(_Message, frozen=True):
+    """Follows an entry's packets to their last register. `trail` has the nodes that have sent it so far."""
+
+    generation: int
+    entry: int
+    serial: int
+    trail: tuple[str, ...]
+
+
+class Flushed(_Message, frozen=True):
+    """Answers a `Flush`, back along its trail. `trail` has the nodes that come after the receiver.
+
+    If it `is_in_vain`, earlier packets are left to a later generation, and so must later ones be.
+    """
+
+    generation: int
+    serial: int
+    trail: tuple[str, ...]
+    is_in_vain: bool = False
+
+
+class Overtaken(_Message, frozen=True):
+    """Later packets go another way. Any that are stuck at this entry, or behind it, must meet no register."""
+
+    generation: int
+    entry: int
+
+
 class Resumed(_Message, frozen=True):
     """A switch has sent on all the buffered packets that this generation took over there. It is flooded."""
 
@@ -206,6 +234,9 @@ GenerationMessage = (
     | Claim
     | Refuse
     | Doubt
+    | Flush
+    | Flushed
+    | Overtaken
     | Resumed
     | Close
     | Confirm

@@ -112,6 +112,8 @@ class NodeRoutes:
     """By segment, the switches that may run it. Only they are told, and only if packets can grow."""
     twinned_segments: frozenset[int] = frozenset()
     """Those of this switch's segments that have no registers, and a copy on another switch."""
+    ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
+    """By entry, the groups whose packets have a register of the tenant's ahead. They must stay in order."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
 

@@ -6,6 +6,8 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Resume, Run, SenderRule
+from tasuki.forwarding.entries import ordered_groups
+from tasuki.p4.program import is_added
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive
@@ -213,6 +215,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             for index, each in bindings.items()
             if not each.registers and len(generation.hosts[index]) > 1
         ),
+        ordered_groups=_ordered_groups(release, generation.routing).get(node, {}),
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
@@ -226,6 +229,15 @@ def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str,
             if isinstance(entry.action, Run):
                 hosts[entry.action.segment].add(node)
     return tuple(tuple(sorted(each)) for each in hosts)
+
+
+@cached_while_alive
+def _ordered_groups(release: Release, routing: Routing) -> dict[str, dict[int, tuple[int, ...]]]:
+    stateful = set()
+    for index, segment in enumerate(release.chain.segments):
+        if not all(is_added(register.name) for register in segment.registers):
+            stateful.add(index)
+    return ordered_groups(routing.entries, stateful) if stateful else {}
 
 
 def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[str, tuple[float, float]]:

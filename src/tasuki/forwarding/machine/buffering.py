@@ -77,6 +77,15 @@ class PacketBuffer:
         self._open(end).append(_Lot(self._newest_lot, batch))
         return True
 
+    def put_first(self, end: NoRoute, batch: Batch) -> bool:
+        """The same for packets that are older than all that wait there."""
+        if not self.put(end, batch):
+            return False
+        lots = self._lots[end]
+        number = lots[0].number
+        lots.appendleft(_Lot(number, lots.pop().batch))
+        return True
+
     def move(self, end: NoRoute, to: NoRoute) -> int:
         """Says how many packets there were. They gain no time by it, and stay ahead of later ones."""
         if end not in self._lots:

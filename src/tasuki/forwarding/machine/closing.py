@@ -74,7 +74,7 @@ class Closing:
             elif vertex.vni is not None and (generation.routes.resumers or self._has_earlier_packets(vertex)):
                 self.resume_wait_ticks[vertex] = RESUME_WAIT_TICKS
                 self._traffic.back_up(vertex)
-            elif vertex.is_owner and self._has_a_senior_run(vertex):
+            elif vertex.is_owner and self._senior_runs(vertex):
                 self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
         for vertex in generation.vertices:
             if isinstance(action := vertex.entry.action, Run):
@@ -238,25 +238,26 @@ class Closing:
         self.examine(self.order_wait_ticks if is_delivery else self._registers.sharing(vertex))
 
     def _must_wait(self, vertex: Vertex) -> bool:
+        """Even once its time is up, an entry lets those go first that have earlier packets at hand."""
         keeps_order = self.order_wait_ticks.get(vertex, 0) > 0
         if isinstance(vertex.entry.action, Deliver):
-            # Even once its time is up, it lets those go first that have earlier packets at hand.
             seniors = [other for other in self._deliveries if _delivers_before(other, vertex)]
             is_first = not seniors and not self.stragglers.are_ahead_of(vertex)
             return (keeps_order and not is_first) or any(other.held for other in seniors)
-        if keeps_order and self._has_a_senior_run(vertex):
+        if vertex in self.order_wait_ticks and any(
+            keeps_order or run.held for run in self._senior_runs(vertex)
+        ):
             return True
         if vertex.gate and vertex.gate.is_overdue and vertex not in self._traffic.deferring:
             return True
         return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
 
-    def _has_a_senior_run(self, run: Vertex) -> bool:
-        """Whether resumed packets of this generation have yet to meet a `Run`'s registers before its own."""
-        return any(
-            other.generation is run.generation and other.is_owner and other.seniority < run.seniority
-            for other in self._registers.sharing(run)
-            if not other.closed
-        )
+    def _senior_runs(self, run: Vertex) -> list[Vertex]:
+        """Those of this generation whose resumed packets are to meet a `Run`'s registers before its own."""
+        owners = (other for other in self._registers.sharing(run) if other.is_owner and not other.closed)
+        return [
+            each for each in owners if each.generation is run.generation and each.seniority < run.seniority
+        ]
 
     def _awaits_stragglers(self, run: Vertex) -> bool:
         """Whether an owner that is ready to begin holds its packets for earlier ones on a switch.
@@ -459,7 +460,7 @@ class Closing:
         for place in self._traffic.buffer.places_of(vertex):
             if vertex in self.releasing:
                 return
-            if self._is_left_to_an_entrance(place):
+            if self._is_left_to_an_entrance(place) or place.group in vertex.flushing:
                 continue
             if vertex.next_hop(place.group):
                 self._traffic.send_buffered(place)
@@ -480,7 +481,9 @@ class Closing:
             return True
         for place in self._traffic.buffer.places_of(vertex):
             hops = vertex.entry.groups.get(place.group, ())
-            if any(hop.node in vertex.generation.recovering for hop in hops):
+            if place.group in vertex.flushing or any(
+                hop.node in vertex.generation.recovering for hop in hops
+            ):
                 return True
         return any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values())
 

@@ -21,6 +21,7 @@ from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.hand_overs import HandOvers
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.overtaking import Overtaking
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, NewCells, Registers
@@ -35,10 +36,13 @@ from tasuki.forwarding.messages import (
     Commit,
     Confirm,
     Doubt,
+    Flush,
+    Flushed,
     GenerationMessage,
     Invite,
     Message,
     Order,
+    Overtaken,
     Ping,
     Pong,
     Rebind,
@@ -111,7 +115,10 @@ class NodeMachine:
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
         self._standbys = Standbys(self._traffic, self._closing, self._registers)
-        self._rebinding = Rebinding(self._traffic, self._closing, self._standbys, self._committed)
+        self._overtaking = Overtaking(self._traffic, self._closing)
+        self._rebinding = Rebinding(
+            self._traffic, self._closing, self._standbys, self._overtaking, self._committed
+        )
         self._hand_overs = HandOvers(
             self._traffic, self._closing, self._registers, self._standbys, self._committed
         )
@@ -321,6 +328,8 @@ class NodeMachine:
             generation.is_doubted, self._awaited = True, None
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
+        elif isinstance(message, Flush | Flushed | Overtaken):
+            self._overtaking.receive(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
@@ -338,12 +347,14 @@ class NodeMachine:
         elif vertex := self._route_of_writes(neighbour, generation, message):
             self._hand_overs.receive_repeated(vertex, message)
 
-    def end_session(self, neighbour: str) -> None:
-        """The session has died, or could not be opened."""
+    def end_session(self, neighbour: str, *, has_left: bool = False) -> None:
+        """The session has died, or could not be opened. A neighbour that `has_left` takes no backup."""
         self._traffic.sort_output()
         self._traffic.loop.forget_markers(self._traffic.links[neighbour])
         self._offered.pop(neighbour, None)
         for generation in self._generations.values():
+            if not has_left:
+                self._overtaking.lose_source(generation, neighbour)
             self._rebinding.lose(generation, neighbour)
             self._needs_retry |= neighbour in generation.recovering
         self._closing.changed |= self._probes.end_session(neighbour)
@@ -369,6 +380,7 @@ class NodeMachine:
         self._closing.account()
         self._traffic.unstamped = False
         self._closing.tick()
+        self._overtaking.tick()
         for generation in self._generations.values():
             self._standbys.announce(generation)
 
@@ -496,6 +508,7 @@ class NodeMachine:
             self._closing.order_wait_ticks
             or self._closing.resume_wait_ticks
             or self._closing.receipts.needs_tick
+            or self._overtaking.needs_tick
             or self._closing.stragglers.needs_tick(self._closing.behind_packets)
             or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.unstamped and self._registers)

@@ -4,6 +4,7 @@ import enum
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,
@@ -23,6 +24,8 @@ from tasuki.forwarding.messages import Refuse, Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
 from tasuki.p4 import is_added
+
+_NONE: frozenset[Any] = frozenset()
 
 
 class Recovery(enum.Enum):
@@ -81,6 +84,10 @@ class Vertex:
     writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
     `run_s` was at its first turn since.
+
+    For `overtaking.py`, `sent_to` and `received_from` are the neighbours that its packets have crossed to and
+    from. Groups that are `flushing` wait to change their hop, and those `left_to_a_resume` send no more.
+    It `was_resumed` once a later generation has taken some of its packets.
     """
 
     __slots__ = (
@@ -93,20 +100,26 @@ class Vertex:
         "entry",
         "gate",
         "gated_packets",
+        "flushing",
         "generation",
         "gives_way",
         "has_refused",
         "has_softened",
         "held",
         "holding",
+        "hops_in_use",
         "index",
         "lacks_cells",
+        "left_to_a_resume",
+        "received_from",
         "runner",
         "sent_stamps",
+        "sent_to",
         "sources",
         "tag",
         "vni",
         "was_broken",
+        "was_resumed",
         "whole",
     )
 
@@ -123,6 +136,12 @@ class Vertex:
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
         self.lacks_cells = self.gives_way = False
+        self.hops_in_use: dict[int, Hop] = {}
+        self.flushing: frozenset[int] = _NONE
+        self.left_to_a_resume: frozenset[int] = _NONE
+        self.was_resumed = False
+        self.sent_to: frozenset[str] = _NONE
+        self.received_from: frozenset[str] = _NONE
         self.attempt = 0
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.break_before: int | None = None
@@ -217,6 +236,15 @@ class Vertex:
                 return registers
         return ()
 
+    @property
+    def ordered_groups(self) -> tuple[int, ...]:
+        """Those whose packets have a register ahead."""
+        return self.generation.routes.ordered_groups.get(self.index, ())
+
+    def hop_in_use(self, group: int) -> Hop | None:
+        """The hop that the last packets of an ordered group have taken, or would have."""
+        return self.hops_in_use.get(group) or next(iter(self.entry.groups.get(group, ())), None)
+
     def waits(self, group: int) -> bool:
         """Whether a group with no hops buffers its packets."""
         return (self.index, group) in self.generation.routes.waits
@@ -238,6 +266,8 @@ class Vertex:
         A soft refusal counts only if some other hop does not refuse. Otherwise to wait would save no packet.
         Nor does it if the hop has a twin: its earlier packets have met every segment, and no wait helps them.
         """
+        if group in self.left_to_a_resume:
+            return None
         live, refused = list(filter(self.is_live, self.entry.groups.get(group, ()))), self.generation.refused
         if not live or live[0] not in refused:
             return next(iter(live), None)
@@ -490,6 +520,9 @@ class Generation:
             yield from +self.inbound
         elif self.awake:
             yield from (hop.node for hop in self.refused if hop.node not in self.dead)
+            for index, _ in self.buffered:  # If their source takes a backup, they are overtaken.
+                if (vertex := self.vertices[index]).ordered_groups:
+                    yield from vertex.received_from.intersection(vertex.sources) - self.dead
             if self.is_doubted:
                 yield from +self.outbound
         if self.awake and not self.superseded:

@@ -104,6 +104,8 @@ class Outbox:
         self._queues = {NO_DEPLOYMENT: _Queue()}  # It comes first, so that nothing overtakes its messages.
         self._pieces_by_tag: Counter[int] = Counter()
         self._deployments: dict[int, str] = {}
+        # By tag and group, how many of the first pieces later packets may have passed on another way.
+        self._overtaken: Counter[tuple[int, int]] = Counter()
 
     def __len__(self) -> int:
         return self._count
@@ -128,11 +130,14 @@ class Outbox:
         while queue := self._next_queue(packet_credit_bytes - spent_bytes, link_credit_bytes - spent_bytes):
             taken.append(item := queue.items.popleft())
             self._count_in(queue, item, -1)
+            if self._overtaken and isinstance(item, Batch):
+                self.was_overtaken(item)
             if size_bytes := _charged_bytes(item):
                 spent_bytes += size_bytes
                 self._charge(queue, size_bytes)
         if not self._count:
             self._queues, self._deployments, self._turn = {NO_DEPLOYMENT: _Queue()}, {}, 0
+            self._overtaken.clear()
         return taken
 
     def shed(self, keep_bytes: float) -> list[Batch]:
@@ -160,6 +165,32 @@ class Outbox:
 
     def holds_packets_of(self, tag: int) -> bool:
         return self._pieces_by_tag[tag] > 0
+
+    def remove(self, tag: int, group: int) -> list[Batch]:
+        """Removes the pieces of a group, and gives them."""
+        removed = []
+        for queue in self._queues.values() if self.holds_packets_of(tag) else ():
+            items, queue.items = queue.items, deque()
+            for item in items:
+                if isinstance(item, Batch) and item.place == (tag, group):
+                    self._count_in(queue, item, -1)
+                    removed.append(item)
+                else:
+                    queue.items.append(item)
+        del self._overtaken[tag, group]
+        return removed
+
+    def note_overtaken(self, tag: int, group: int) -> None:
+        """Marks the pieces of a group that wait now."""
+        if self.holds_packets_of(tag):
+            self._overtaken[tag, group] = sum(piece.place == (tag, group) for piece in self.pieces())
+
+    def was_overtaken(self, piece: Batch) -> bool:
+        """Says whether a piece that leaves is marked. To be asked once of each, oldest first."""
+        if not self._overtaken[piece.place]:
+            return False
+        self._overtaken[piece.place] -= 1
+        return True
 
     def _next_queue(self, packet_credit_bytes: float, link_credit_bytes: float) -> _Queue | None:
         ready = []

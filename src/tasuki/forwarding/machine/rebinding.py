@@ -28,6 +28,7 @@ from collections.abc import Mapping
 from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
+from tasuki.forwarding.machine.overtaking import Overtaking
 from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import (
@@ -47,12 +48,18 @@ from tasuki.forwarding.messages import (
 
 class Rebinding:
     def __init__(
-        self, traffic: Traffic, closing: Closing, standbys: Standbys, commits: Mapping[str, Commit]
+        self,
+        traffic: Traffic,
+        closing: Closing,
+        standbys: Standbys,
+        overtaking: Overtaking,
+        commits: Mapping[str, Commit],
     ) -> None:
         """`commits` has the newest that the node knows, by deployment."""
         self._traffic = traffic
         self._closing = closing
         self._standbys = standbys
+        self._overtaking = overtaking
         self._commits = commits
 
     def lose(self, generation: Generation, neighbour: str) -> None:
@@ -175,6 +182,7 @@ class Rebinding:
         """Brings the packet loop's rules up to date, and has every entry examined."""
         for vertex in generation.vertices:
             if vertex.is_open:
+                self._overtaking.review(vertex)
                 self._traffic.open(vertex)
         self._closing.examine(generation.vertices)
         self._closing.changed = True

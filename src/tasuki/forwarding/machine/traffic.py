@@ -276,6 +276,7 @@ class Traffic:
 
     def resume(self, vertex: Vertex, end: NoRoute) -> None:
         """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
+        end.vertex.was_resumed |= end in self.buffer
         while not vertex.entry.groups and end in self.buffer:
             self._count_out(end.vertex.tag, "switch_failure", self.buffer.take(end).packets)
         if vertex.waits(0):
@@ -374,13 +375,16 @@ class Traffic:
     def has_new_entrance(self, vertex: Vertex) -> bool:
         """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets.
 
-        One that could only buffer them, behind later ones, does not count.
+        One that could only buffer them does not count. They would come behind later ones, or be divided.
         """
         if not isinstance(ingress := vertex.entry.action, Ingress) or vertex.has_input:
             return False
         entrance = self._entrances.get(_entrance_key(vertex, ingress), vertex)
         deployment = vertex.generation.routes.deployment
-        if entrance.has_no_way_on and self.buffer.places_of(entrance):
+        if entrance.vni is None:  # Nothing else would take a controller's packets from here.
+            if entrance.has_no_way_on and self.buffer.places_of(entrance):
+                return False
+        elif not any(entrance.next_hop(group) or entrance.drops(group) for group in entrance.entry.groups):
             return False
         return entrance.has_input and entrance.generation.routes.deployment == deployment
 
@@ -581,6 +585,8 @@ class Traffic:
             elif event >= Event.ARRIVED:
                 if neighbour := self._neighbours.get(event - Event.ARRIVED):
                     self._cross(tag, neighbour, -count)
+                    if neighbour not in self.vertices[tag].received_from:
+                        self.vertices[tag].received_from |= {neighbour}
                     self.vertices[tag].generation.recent_work_s += count * _PACKET_S
                     if (
                         neighbour in self.endpoints
@@ -606,19 +612,41 @@ class Traffic:
     def take_backups(self, neighbour: str) -> None:
         """Sends the packets that a dead link never took along the next hop of their groups."""
         self.waiting.pop(neighbour, None)
-        pieces = list(self.outboxes.pop(neighbour, Outbox()).pieces())
-        for piece in pieces:
+        outbox, pieces = self.outboxes.pop(neighbour, Outbox()), []
+        for piece in outbox.pieces():
             self._cross(piece.place[0], neighbour, -piece.packets)
-        self._reroute(pieces)
+            if outbox.was_overtaken(piece):
+                self._count_out(piece.place[0], "switch_failure", piece.packets)
+            else:
+                pieces.append(piece)
+        self._reroute(pieces, are_oldest=True)
 
-    def _reroute(self, pieces: Iterable[Batch]) -> None:
+    def drop_overtaken(self, place: NoRoute, *, are_all: bool) -> None:
+        """Drops a group's buffered packets, and if they `are_all` overtaken, those that wait for a link.
+
+        Otherwise those may be later ones that are just passing through. They are dropped if the link dies.
+        """
+        while place in self.buffer:
+            self._count_out(place.vertex.tag, "switch_failure", self.buffer.take(place).packets)
+        for neighbour, outbox in self.waiting.items():
+            for piece in outbox.remove(place.vertex.tag, place.group) if are_all else ():
+                self.count_unsent(neighbour, piece, "switch_failure")
+            outbox.note_overtaken(place.vertex.tag, place.group)
+
+    def _reroute(self, pieces: Iterable[Batch], *, are_oldest: bool = False) -> None:
         """Python does nothing here for each packet, since a link may have had millions waiting."""
         by_group: defaultdict[tuple[int, int], list[Batch]] = defaultdict(list)
         for piece in pieces:
             by_group[piece.place].append(piece)
         for (tag, group), of_group in by_group.items():
-            if tag in self.vertices:
-                self._resend(self.vertices[tag], group, of_group)
+            if (vertex := self.vertices.get(tag)) is None:
+                continue
+            if are_oldest and (place := NoRoute(vertex, group)) in self.buffer:
+                for piece in reversed(of_group):
+                    if not self.buffer.put_first(place, piece):
+                        self._count_out(tag, "no_path", piece.packets)
+            else:
+                self._resend(vertex, group, of_group)
 
     def _resend(self, vertex: Vertex, group: int, pieces: list[Batch]) -> None:
         if vertex.next_hop(group) and not self._is_backed_up(vertex, group):
@@ -632,7 +660,8 @@ class Traffic:
         """Whether earlier packets are still buffered, so that a group's new ones must queue behind them."""
         if vertex is self._taking_a_backlog:
             return False
-        return NoRoute(vertex, group) in self.buffer or vertex in self._behind_a_backlog
+        is_held_back = vertex in self._behind_a_backlog or group in vertex.flushing
+        return is_held_back or NoRoute(vertex, group) in self.buffer
 
     def _send_on(self, vertex: Vertex, group: int, pieces: list[Batch]) -> None:
         """The group must have a live hop."""
@@ -732,6 +761,8 @@ class Traffic:
         """Packets have gone to a neighbour, or if negative, have come from it or will not go after all."""
         if vertex := self.vertices.get(tag):
             vertex.generation.net_sent[neighbour] += packets
+            if packets > 0 and neighbour not in vertex.sent_to:
+                vertex.sent_to |= {neighbour}
 
     def _exit(self, vertex: Vertex, group: int) -> Exit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""

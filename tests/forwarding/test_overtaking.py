@@ -1,0 +1,181 @@
+"""Within one set of routes, no packet meets a register after a later one of its flow."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
+from tests.forwarding.test_machine import Scene
+from tests.forwarding.test_order import ticks
+from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
+from tests.support.network import frame
+
+
+def send(scene: Scene) -> None:
+    scene.send("west", VNI, frame(0, scene.sent))
+    scene.sent += 1
+
+
+def delivered(scene: Scene) -> list[int]:
+    return [packet.number for _, packet in scene.delivered]
+
+
+def lost(scene: Scene) -> int:
+    return scene.counts("tenant").get("switch_failure", 0)
+
+
+def run_without(scene: Scene, *slow: tuple[str, str]) -> None:
+    while links := [link for link in scene.busy_links() if link not in slow]:
+        scene.step(*links[0])
+
+
+def passed_on_a_switch_that_is_cut_off(routes) -> Scene:
+    scene = Scene(routes)
+    for neighbour in "bcd":
+        scene.cut("a", neighbour)
+    send(scene)
+    scene.step("west", "a")
+    scene.cut("west", "a")
+    send(scene)
+    scene.run()
+    scene.retry("a")
+    ticks(scene, 4)
+    return scene
+
+
+def test_a_packet_that_a_backup_has_passed_is_counted_and_meets_no_register():
+    scene = passed_on_a_switch_that_is_cut_off(stateful(1, "b"))
+    assert (delivered(scene), lost(scene)) == ([1], 1)
+    assert scene.counts_are_exact()
+
+
+def test_one_with_no_register_ahead_is_delivered():
+    assert sorted(delivered(passed_on_a_switch_that_is_cut_off(stateless(1)))) == [0, 1]
+
+
+def with_a_long_backup(generation: int = 1) -> Graph:
+    """The owner is b. Packets go there by a, or else by c and d."""
+    graph = Graph(generation, registers=(COUNT,))
+    run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    backup = graph.add("c", Forward(), {0: (graph.add("d", Forward(), {0: (run,)}),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}), backup)})
+    return graph
+
+
+@pytest.mark.parametrize(("has_left", "expected"), [(False, []), (True, [0])])
+def test_a_switch_drops_what_it_has_yet_to_send_for_a_source_that_may_take_a_backup(has_left, expected):
+    scene = Scene(with_a_long_backup().routes())
+    send(scene)
+    for batch in scene.queues.pop(("west", "a")):
+        scene.nodes["a"].receive_packets("west", batch.records)
+    scene.nodes["a"].end_session("west", has_left=has_left)
+    scene.pump("a")
+    scene.run()
+    assert (delivered(scene), lost(scene)) == (expected, 1 - len(expected))
+
+
+def on_the_backup() -> Scene:
+    scene = Scene(with_a_long_backup().routes())
+    scene.cut("west", "a")
+    return scene
+
+
+def bring_the_first_hop_back(scene: Scene, *slow: tuple[str, str]) -> None:
+    scene.retry("west")
+    run_without(scene, *slow)
+    send(scene)
+    run_without(scene, *slow)
+
+
+def test_a_hop_that_returns_waits_for_the_packets_that_are_on_the_backup():
+    scene = on_the_backup()
+    send(scene)
+    bring_the_first_hop_back(scene, ("c", "d"))
+    scene.run()
+    assert delivered(scene) == [0, 1]
+    scene.paused.add("c")
+    send(scene)
+    scene.run()
+    assert delivered(scene) == [0, 1, 2]
+
+
+def stuck_on_the_backup() -> Scene:
+    """Packet 0 is on d, which has lost the owner. Packet 1 could go by a."""
+    scene = on_the_backup()
+    scene.cut("d", "b")
+    send(scene)
+    run_without(scene, ("d", "c"))
+    bring_the_first_hop_back(scene)
+    return scene
+
+
+def test_it_waits_for_those_that_are_stuck_there():
+    scene = stuck_on_the_backup()
+    ticks(scene, FLUSH_WAIT_TICKS // 2)
+    scene.retry("d")
+    ticks(scene, 2)
+    assert delivered(scene) == [0, 1]
+
+
+def test_but_not_for_long_and_then_they_are_dropped():
+    scene = stuck_on_the_backup()
+    ticks(scene, FLUSH_WAIT_TICKS)
+    assert delivered(scene) == [1]
+    scene.retry("d")
+    ticks(scene, 2)
+    assert (delivered(scene), lost(scene)) == ([1], 1)
+
+
+def test_what_the_backups_link_never_took_stays_ahead_of_the_packets_that_wait():
+    scene = on_the_backup()
+    scene.paused.add("c")
+    send(scene)
+    bring_the_first_hop_back(scene)
+    scene.cut("west", "c")
+    ticks(scene, 2)
+    assert delivered(scene) == [0, 1]
+
+
+def test_a_switch_with_stuck_packets_watches_their_source():
+    scene = stuck_on_the_backup()
+    assert "c" in scene.nodes["d"].awaited
+
+
+def test_packets_that_wait_do_not_pass_those_that_a_later_generation_resumes():
+    """They wait on a, whose backup is by d."""
+    first = Graph(1, registers=(COUNT,))
+    run = first.add("b", Run(0, 1), {2: (first.add("east", Deliver(2)),)})
+    backup = first.add("d", Forward(), {0: (run,)})
+    first.add("west", Ingress(1, (1.0,)), {0: (first.add("a", Forward(), {0: (run, backup)}),)})
+    scene = Scene(first.routes())
+    scene.cut("a", "b")
+    scene.cut("d", "b")
+    send(scene)
+    scene.run()
+    scene.retry("a")
+    scene.run()
+    send(scene)
+    scene.run()
+    for number, node, rank in ((2, "d", (1, 1)), (3, "a", (1, 2))):
+        graph = with_a_long_backup(number)
+        late = graph.add("b", Run(0, 1, rank=rank), {2: (graph.add("east", Deliver(2, rank=rank)),)})
+        graph.add(node, Resume(1, 0, 0), {0: (late,)})
+        routes = {name: replace(share, resumers=frozenset(node)) for name, share in graph.routes().items()}
+        scene.prepare(routes)
+        scene.flip(routes)
+        ticks(scene, 4)
+    assert delivered(scene) == [0, 1]
+    assert scene.counts_are_exact()
+
+
+@pytest.mark.xfail(reason="The switch has not yet noticed that it has lost its source.", strict=True)
+def test_a_packet_that_is_inside_a_cut_link_does_not_come_out_behind_later_ones():
+    scene = Scene(with_a_long_backup().routes())
+    send(scene)
+    run_without(scene, ("a", "b"))
+    scene.nodes["west"].end_session("a")
+    send(scene)
+    run_without(scene, ("a", "b"))
+    scene.run()
+    assert delivered(scene) == sorted(delivered(scene))
