@@ -5,8 +5,9 @@ from collections import Counter
 import pytest
 
 from tasuki.control.views import PacketCounts, drops
-from tasuki.rollout import RouteBatch, stale_counts_s
+from tasuki.rollout import RouteBatch, has_overdue_drops, stale_counts_s
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import cut_links, send_across
 from tests.rollout.test_partitions import RACKS, idle
 from tests.rollout.test_slow_workers import SlowJobs
 
@@ -79,6 +80,59 @@ def test_counts_say_that_they_are_stale_while_a_rack_counts_unheard():
     assert stale_counts_s(cluster.situation, "b") is None
     cluster.out_of_reach.clear()
     cluster.wait(1)
+    assert stale_counts_s(cluster.situation, "a") is None
+
+
+@pytest.mark.parametrize("is_missed", [True, False])
+def test_they_say_so_until_what_the_rack_has_counted_meanwhile_is_shown(is_missed):
+    cluster, counts = Scenario(), PacketCounts()
+    cluster.deploy("a", "x")
+    rack = cluster.wiring.processes[RACKS[0]]
+    if is_missed:
+        cluster.out_of_reach.add(RACKS[0])
+    else:
+        rack.report = lambda **_: None
+    cluster.wait(20)
+    idle(cluster, 1)
+    with cluster.stalled():
+        cluster.out_of_reach.clear()
+        vars(rack).pop("report", None)
+        rack.stirred = True
+        idle(cluster, 0.5)
+    for _ in range(20):
+        entered = counts.of(cluster.situation, cluster.leader.reconciler.stored)["a"]["entered"]
+        assert entered == len(cluster.promises.packets) or stale_counts_s(cluster.situation, "a") > 19
+        cluster.tick(lambda: None)
+    assert stale_counts_s(cluster.situation, "a") is None
+
+
+def cut_between_pods(cluster: Scenario) -> None:
+    switches = cluster.fabric.switches
+    pod = switches[cluster.fabric.neighbours[RACKS[0]][0]].domain
+    for link in cluster.fabric.links:
+        if (switches[link.a].domain == pod) != (switches[link.b].domain == pod):
+            cut_links(cluster, link.a, [link.b])
+    cluster.wiring.long_silent.update(switches)
+
+
+@pytest.mark.parametrize("routing_s", [2, 3, 4, 5, 9])
+def test_drops_that_wait_for_slow_routes_are_never_missing_from_counts_that_pass_for_fresh(routing_s):
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    idle(cluster, 1)
+    cut_between_pods(cluster)
+    began_s, waits = cluster.now_s, 0
+    send_across(cluster, 20)
+    idle(cluster, 2.5)
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    cluster.after(routing_s, slow.finish)
+    while shown(cluster)["no_path"] < 20:
+        assert cluster.now_s < began_s + routing_s + 5
+        waits += has_overdue_drops(cluster.situation)
+        assert cluster.now_s < began_s + 5 or stale_counts_s(cluster.situation, "a")
+        cluster.tick(lambda: None)
+    assert waits * cluster.tick_s < 5
+    idle(cluster, 1)
     assert stale_counts_s(cluster.situation, "a") is None
 
 

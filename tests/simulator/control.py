@@ -115,6 +115,7 @@ class Leader:
             self._observer.observed(),
             now_s + self._skew_s,
             self.world.policy,
+            counted=self.reconciler.counted,
         )
 
     # The reconciler

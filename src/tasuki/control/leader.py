@@ -48,6 +48,7 @@ from tasuki.rollout import (
     SituationJob,
     State,
     SteadyClock,
+    has_overdue_drops,
     reconciler,
 )
 from tasuki.split import tables_left_out
@@ -181,7 +182,8 @@ class Leader:
         """
         if time.monotonic() > self._observed_s + REPORTS_LAST_S:
             self._observe()
-        return Situation(self.network, self.state, self._observed, self._now_s())
+        counted = self._reconciler.counted
+        return Situation(self.network, self.state, self._observed, self._now_s(), counted=counted)
 
     def _now_s(self) -> float:
         return self._clock.read(time.time(), time.monotonic())
@@ -192,10 +194,14 @@ class Leader:
     async def catch_up(self, *, allow_stale: bool = False) -> None:
         """Wait until its counts may be shown, as they may unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
-        while self._freshness.is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
+        while self._is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
             if now_s > deadline_s:
                 raise UnavailableError("The leader's counts are not yet up to date.")
             await asyncio.sleep(POLL_S)
+
+    def _is_behind(self, now_s: float, *, allow_stale: bool) -> bool:
+        is_behind = self._freshness.is_behind(now_s, allow_stale=allow_stale)
+        return is_behind or has_overdue_drops(self.situation())
 
     def deaf_s(self) -> float:
         """Say for how long the nodes' counts have not been getting into the store."""

@@ -29,7 +29,7 @@ from tasuki.place.network import View
 from tasuki.rollout import custody
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
-from tasuki.rollout.situation import Situation, Sweep
+from tasuki.rollout.situation import Backlog, Situation, Sweep
 from tasuki.rollout.state import Generation, Release, Stage, Wait
 from tasuki.rollout.totals import owner_of
 
@@ -81,6 +81,12 @@ def buffers_begun_packets(situation: Situation, generations: Iterable[Generation
             if group.node in situation.fabric.switches and not is_swept_soon:
                 return True
     return False
+
+
+def is_undecided(situation: Situation, generation: Generation) -> bool:
+    """Say whether packets are buffered of which only new routes can show whether they have a path."""
+    groups = (group for group in _buffering(situation, generation) if situation.up(group.node))
+    return any(_wait_at(generation, group) is None for group in groups)
 
 
 def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
@@ -481,28 +487,64 @@ class _Outlook:
 def sweep(situation: Situation) -> None:
     """Order the sweeps that are due. To be called once this step's repairs have been laid."""
     state, earlier = situation.state, situation.memory.sweeps
+    intervals_s, doubtful = _sweep_intervals_s(situation)
     latest: dict[tuple[str, str], Sweep] = {}
     orders: dict[str, dict[str, int]] = defaultdict(dict)
-    for (node, deployment), every_s in _sweep_intervals_s(situation).items():
-        latest[node, deployment] = _next_sweep(situation, earlier.get((node, deployment)), every_s)
-        orders[node][deployment] = latest[node, deployment].order
+    for (node, deployment), every_s in intervals_s.items():
+        last = earlier.get((node, deployment))
+        standing = _next_sweep(situation, last, every_s, _buffered_since_s(situation, deployment))
+        if last and (last.has_dropped or 0 < last.order <= situation.observed.reports[node].revision):
+            standing = dataclasses.replace(standing, has_dropped=True)
+        latest[node, deployment], orders[node][deployment] = standing, standing.order
     for node in sorted({node for node, _ in (*earlier, *latest)}):
         if orders[node] != state.node(node).sweeps:
             situation.update_node(node, sweeps=orders[node])
     situation.memory.sweeps = latest
+    _note_backlogs(situation, doubtful)
 
 
-def _next_sweep(situation: Situation, last: Sweep | None, every_s: float) -> Sweep:
+def _buffered_since_s(situation: Situation, deployment: str) -> float:
+    backlog = situation.memory.backlogs.get(deployment)
+    return backlog.since_s if backlog else situation.now_s
+
+
+def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None:
+    """Keep the age of buffered packets as new routes move them from one node to the next."""
+    policy, now_s, sweeps = situation.policy, situation.now_s, situation.memory.sweeps
+    backlogs = {}
+    for deployment, backlog in situation.memory.backlogs.items():
+        if now_s < backlog.seen_s + policy.backlog_unseen_s:
+            backlogs[deployment] = dataclasses.replace(backlog, is_undecided=False)
+    undecided = {place[1] for place in doubtful if not sweeps[place].has_dropped}
+    swept = {deployment for (_, deployment), each in sweeps.items() if each.has_dropped}
+    for deployment in {deployment for _, deployment in sweeps}:
+        since_s = _buffered_since_s(situation, deployment)
+        if earlier := situation.memory.backlogs.get(deployment):
+            held_up_s = earlier.held_up_s
+        else:
+            dates_s = situation.observed.held_up_since_s
+            held_up_s = min(
+                dates_s.get(each.number, now_s) for each in situation.state.generations_of(deployment)
+            )
+        if deployment in swept - undecided:
+            since_s = held_up_s = max(since_s, now_s - policy.sweep_for_silent_every_s)
+        backlogs[deployment] = Backlog(since_s, held_up_s, now_s, deployment in undecided)
+    situation.memory.backlogs = backlogs
+
+
+def _next_sweep(situation: Situation, last: Sweep | None, every_s: float, buffered_since_s: float) -> Sweep:
     """Return the sweep that stands after this step.
 
     The first only finds the packets, and goes out at once. So the time that it takes to learn that they have
-    no path counts towards their wait. It also replaces any order that an earlier leader has left.
+    no path counts towards their wait, on this node or an earlier one. It also replaces any order that an
+    earlier leader has left.
     """
     policy, now_s = situation.policy, situation.now_s
     if last is None:
         return Sweep(-situation.state.next_serial(), now_s, is_first=True)
     if last.is_first and every_s < policy.sweep_every_s:
-        due_s = max(last.at_s + policy.first_sweep_for_silent_s, now_s + policy.probes_answered_within_s)
+        waited_until_s = buffered_since_s + policy.first_sweep_for_silent_s
+        due_s = max(waited_until_s, now_s + policy.probes_answered_within_s)
         return Sweep(last.order, due_s - every_s)
     if now_s < last.at_s + every_s:
         return last
@@ -510,20 +552,27 @@ def _next_sweep(situation: Situation, last: Sweep | None, every_s: float) -> Swe
     return Sweep(-number if last.is_first else number, now_s)
 
 
-def _sweep_intervals_s(situation: Situation) -> dict[tuple[str, str], float]:
-    """Say for each node and deployment with buffered packets how often they are to be swept."""
+def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], float], set[tuple[str, str]]]:
+    """Say for each node and deployment with buffered packets how often they are to be swept.
+
+    Also returns those whose packets are not known to get a path.
+    """
     state, policy = situation.state, situation.policy
     intervals_s: dict[tuple[str, str], float] = defaultdict(float)
+    doubtful = set()
     for number in sorted(situation.observed.troubled & state.generations.keys()):
         generation = state.generations[number]
         for group in _buffering(situation, generation):
             if not situation.up(group.node):
                 continue
+            place = group.node, generation.deployment
             is_doubtful = _may_wait_in_vain(situation, generation, group)
             if is_doubtful and not _has_a_path_unheard(situation, generation, group):
                 every_s = policy.sweep_for_silent_every_s
+                doubtful.add(place)
             else:
                 every_s = math.inf if state.pending(generation.deployment) else policy.sweep_every_s
-            place = group.node, generation.deployment
+                if _wait_at(generation, group) is None:
+                    doubtful.add(place)
             intervals_s[place] = max(intervals_s[place], every_s)
-    return intervals_s
+    return intervals_s, doubtful

@@ -9,7 +9,10 @@ Such a loss is dated in one of two ways. A repair that is under way has an age. 
 stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last
 known to be counted.
 
-Neither is waited for without end, since a status holds more than counts. One whose counts are older than
+Buffered packets that turn out to have no path are dropped only once new routes have shown that. If those
+are slow, their count is late too.
+
+None of this is waited for without end, since a status holds more than counts. One whose counts are older than
 promised then says so. A leader that hears no controller has no good count at all, and answers only callers
 who have agreed to that.
 """
@@ -18,6 +21,7 @@ import math
 from collections.abc import Callable
 
 from tasuki.rollout.accounts import silent_since_s
+from tasuki.rollout.buffering import is_undecided
 from tasuki.rollout.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.situation import Situation
@@ -31,16 +35,20 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
     The counts of one that this leader has never heard are never called fresh.
     """
     observed, missing_s, is_undated = situation.observed, deaf_s, False
+    if (held_up_s := _undecided_since_s(situation, deployment)) is not None:
+        missing_s = max(missing_s, situation.now_s - held_up_s + situation.policy.noticing_silence_s)
     for generation in situation.state.generations_of(deployment):
         if generation.stage is Stage.PENDING:
             continue
         for rack in set(situation.endpoints_of(generation)) - generation.invited:
             if situation.holds(rack, generation):  # Its reports can stop before it is found to be silent.
                 missing_s = max(missing_s, situation.now_s - observed.heard_s[rack])
-        if not observed.down:
-            continue
         is_open = generation.stage is Stage.COMMITTED
         counting = {*situation.endpoints_of(generation), *(generation.routing.carrying if is_open else ())}
+        for node in counting & observed.gaps.keys():
+            if (unstored_s := _unstored_s(situation, node)) is not None:
+                missing_s = max(missing_s, unstored_s)
+                is_undated |= observed.gaps[node].heard_s is None
         unheard = counting & observed.down.keys()
         if not (unheard and is_hit(situation, generation) and lost_packets(situation, generation) is None):
             unheard -= observed.dead
@@ -52,6 +60,41 @@ def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -
     return missing_s if missing_s > situation.policy.counts_within_s else None
 
 
+def _unstored_s(situation: Situation, node: str) -> float | None:
+    """Say how old a node's stored counts are, if it was silent, and what it has said since is not stored."""
+    gap = situation.observed.gaps[node]
+    if gap.ended_s <= situation.counted.until_s:
+        return None
+    reports_often = node in situation.fabric.endpoints and situation.observed.reports[node].generations
+    if reports_often and gap.heard_s is not None:
+        return situation.now_s - gap.heard_s
+    if gap.missed_s is None:
+        return None  # It had nothing to say.
+    return situation.now_s - gap.missed_s + situation.policy.noticing_silence_s
+
+
+def _undecided_since_s(situation: Situation, deployment: str) -> float | None:
+    """Say since when packets are held up that may yet be dropped. The planner may not have seen them."""
+    earliest_s = situation.counted.undecided_since_s.get(deployment, math.inf)
+    for generation in situation.state.generations_of(deployment):
+        since_s = situation.observed.held_up_since_s.get(generation.number, math.inf)
+        if since_s < earliest_s and is_undecided(situation, generation):
+            earliest_s = since_s
+    return earliest_s if earliest_s < math.inf else None
+
+
+def has_overdue_drops(situation: Situation) -> bool:
+    """Say whether packets that may have no path would be counted late, unless reads wait a moment."""
+    policy, generations = situation.policy, situation.state.generations
+    held_up = situation.observed.held_up_since_s.keys() & generations.keys()
+    for deployment in {*situation.counted.undecided_since_s, *(generations[n].deployment for n in held_up)}:
+        if (since_s := _undecided_since_s(situation, deployment)) is None:
+            continue
+        if 0 <= situation.now_s - since_s - policy.uncounted_for_s < policy.longest_wait_for_a_sweep_s:
+            return True
+    return False
+
+
 def stale_ownerless_counts_s(situation: Situation) -> float | None:
     """Say the same of the drops that are no deployment's. Any rack that is silent may be counting those."""
     observed, within_s, missing_s = situation.observed, situation.policy.counts_within_s, None
@@ -59,6 +102,10 @@ def stale_ownerless_counts_s(situation: Situation) -> float | None:
         silent_s = situation.now_s - silent_since_s(situation, rack, situation.state)
         if silent_s > within_s or rack not in observed.reports:
             missing_s = max(missing_s or within_s, silent_s)
+    for rack in situation.fabric.endpoints.keys() & observed.gaps.keys():
+        unstored_s = _unstored_s(situation, rack)
+        if unstored_s is not None and (unstored_s > within_s or observed.gaps[rack].heard_s is None):
+            missing_s = max(missing_s or within_s, unstored_s)
     return missing_s
 
 

@@ -49,6 +49,8 @@ class Policy:
     first_sweep_for_silent_s: float = 2.25
     probes_answered_within_s: float = 0.5
     """The first of those are dropped this long after they were seen, and after they were found to wait so."""
+    backlog_unseen_s: float = 2.5
+    """Packets that go from one buffer to another may be in no report this long, while their port waits."""
     wait_for_an_owner_s: float = 1.0
     """A standby that is back from silence waits this long for its owner, who may have later writes."""
     silent_together_s: float = 2.0
@@ -186,6 +188,8 @@ class Policy:
     """A controller that is silent this long, or a planner that takes this long, may be hiding losses."""
     uncounted_for_s: float = 3.25
     """Noticing that a node has frozen takes 1.5 s, and a sum of counts is shown for 0.25 s."""
+    longest_wait_for_a_sweep_s: float = 4.0
+    """Reads wait this long at most for buffered packets to be dropped, or to get a path."""
     longest_catch_up_s: float = 15.0
     """After that, a status that says that its counts are stale is better than none at all."""
 

@@ -29,7 +29,7 @@ from tasuki.rollout.hardware import trial
 from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
-from tasuki.rollout.situation import Memory, Observed, Situation
+from tasuki.rollout.situation import Counted, Memory, Observed, Situation
 from tasuki.rollout.state import State
 from tasuki.rollout.upkeep import Upkeep
 
@@ -255,6 +255,7 @@ class Reconciler:
         self._counts_saved_s = self._counted_s = -float("inf")
         # The counts in `stored` and in `state` are those of the reports that were known at these times.
         self.counts_stored_until_s = self._counts_in_force_s = self._reports_trusted_s = now_s
+        self._undecided_since_s: dict[str, float] = {}
         self._has_told_all = False
         self._has_new_events = False
         self._has_put_off = False
@@ -269,6 +270,11 @@ class Reconciler:
     def stored(self) -> State:
         """What a new leader would find. It differs from `state` only in the nodes' latest counts."""
         return self._durable
+
+    @property
+    def counted(self) -> Counted:
+        """What the counts in `stored` lack."""
+        return Counted(self.counts_stored_until_s, self._undecided_since_s)
 
     @property
     def is_idle(self) -> bool:
@@ -573,6 +579,8 @@ class Reconciler:
             self._counts_in_force_s = max(self._counts_in_force_s, write.counted_s)
         if not has_unsaved_counts:
             self.counts_stored_until_s = self._counts_in_force_s
+        if write.planned:
+            self._note_undecided(has_unsaved_counts=has_unsaved_counts)
         if is_saved:
             self._durable, self._counts_saved_s = write.state, self._now_s
         if self._observed.is_complete and not self.frozen:
@@ -586,6 +594,12 @@ class Reconciler:
         if write.planned:
             self._outputs.append(replace(write.planned, counted_s=self._counted_s))
         self._runnable.update(write.outcomes)
+
+    def _note_undecided(self, *, has_unsaved_counts: bool) -> None:
+        """Packets that have been dropped since the last step still count, until their drop is stored."""
+        backlogs = self._memory.backlogs.items()
+        undecided = {deployment: each.held_up_s for deployment, each in backlogs if each.is_undecided}
+        self._undecided_since_s = undecided | self._undecided_since_s if has_unsaved_counts else undecided
 
 
 def too_late(policy: Policy) -> TooLateError:

@@ -4,6 +4,7 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 """
 
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -24,6 +25,19 @@ _KEPT_SENDERS = 1 << 16
 _NOBODY = frozenset[str]()
 _KEPT_OUTLINES = 1 << 15
 _KEPT_DETOURS = 1024
+# Longer than a rack that has ports goes without a report.
+_GAP_IN_REPORTS_S = 3.0
+# Packets may wait for one dead backup after another before they are buffered.
+_TRYING_BACKUPS_S = 3.0
+
+
+@dataclass(frozen=True, slots=True)
+class Gap:
+    """A time with no report from a node. It was heard before it, if ever, and may have been missed in it."""
+
+    heard_s: float | None
+    missed_s: float | None
+    ended_s: float
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,6 +59,8 @@ class Observed:
     """For how long each of these nodes was out of reach, the last time."""
     back_since: Mapping[str, float] = field(default_factory=dict)
     """When that ended."""
+    gaps: Mapping[str, Gap] = field(default_factory=dict)
+    """Each node's latest."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
     """The last report of each node's previous boot, which the planner may not have seen."""
     is_complete: bool = False
@@ -61,6 +77,8 @@ class Observed:
     """For each generation, the live nodes that hold it and have seen nothing go wrong with it."""
     troubled: frozenset[int] = frozenset()
     """The generations with a cut link or buffered packets on any node. Most often there are none."""
+    held_up_since_s: Mapping[int, float] = field(default_factory=dict)
+    """For each generation with buffered packets, when the first sign came of what holds them up."""
     latest_revision: int = 0
     """The highest that any node has reported."""
     pipelines: Stamp = field(default_factory=Stamp)
@@ -114,9 +132,13 @@ class Observer:
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
         self._back_since: dict[str, float] = {}
+        self._gaps: dict[str, Gap] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless: dict[int, frozenset[str]] = {}
         self._troubles: dict[str, set[int]] = {}
+        self._troubled_since_s: dict[int, float] = {}
+        self._buffering: dict[str, set[int]] = {}
+        self._held_up_since_s: dict[int, float] = {}
         self._latest_revision = 0
         self._pipelines = Stamp()
         self._news = 0
@@ -134,6 +156,7 @@ class Observer:
                 dead=frozenset(self._dead),
                 back=dict(self._back),
                 back_since=dict(self._back_since),
+                gaps=dict(self._gaps),
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
                 news=self._news,
@@ -143,6 +166,7 @@ class Observer:
                 senders=(self._forgotten_senders, self._senders),
                 faultless=dict(self._faultless),
                 troubled=frozenset[int]().union(*self._troubles.values()),
+                held_up_since_s=self._held_up_since_s,
                 latest_revision=self._latest_revision,
                 is_outranked=self._is_outranked,
                 lagging=self._lagging,
@@ -163,6 +187,8 @@ class Observer:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
         else:
+            if node in self._down or now_s > self._heard_s.get(node, now_s) + _GAP_IN_REPORTS_S:
+                self._gaps[node] = Gap(self._heard_s.get(node), self._down.get(node), now_s)
             self._reports[node], self._heard_s[node] = report, now_s
             self._note_sender(node)
             self._dead.discard(node)
@@ -176,6 +202,8 @@ class Observer:
             self._news += 1
             self._mishaps += not goes_well
             self._index(node, report, was_faultless_in)
+            if self._troubles or self._troubled_since_s:
+                self._date_troubles(node, report, now_s)
         return is_news
 
     def _note_sender(self, node: str) -> None:
@@ -193,6 +221,17 @@ class Observer:
             self._troubles.pop(node, None)
             if troubles := {n for n, each in report.generations.items() if each.cut or each.buffered}:
                 self._troubles[node] = troubles
+
+    def _date_troubles(self, node: str, report: NodeReport | None, now_s: float) -> None:
+        self._buffering.pop(node, None)
+        if report and (buffering := {n for n, each in report.generations.items() if each.buffered}):
+            self._buffering[node] = buffering
+        troubled_s, held_up_s = self._troubled_since_s, self._held_up_since_s
+        self._troubled_since_s = {n: troubled_s.get(n, now_s) for n in set().union(*self._troubles.values())}
+        self._held_up_since_s = {}
+        for number in set[int]().union(*self._buffering.values()):
+            first_sign_s = max(self._troubled_since_s[number], now_s - _TRYING_BACKUPS_S)
+            self._held_up_since_s[number] = held_up_s.get(number, first_sign_s)
 
     def hear_of_death(self, node: str) -> None:
         """Take in that a node which is out of reach has no process any more."""
@@ -252,11 +291,37 @@ class Setback:
 
 @dataclass(frozen=True, slots=True)
 class Sweep:
-    """The number that a node was given, and the time from which the next sweep is due."""
+    """The number that a node was given, and the time from which the next sweep is due.
+
+    It `has_dropped` once the node has carried out one that drops packets.
+    """
 
     order: int
     at_s: float
     is_first: bool = False
+    has_dropped: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Backlog:
+    """Since when a deployment has had packets buffered, on one node or another, and when it last had.
+
+    It is `undecided` while some may well have no path, and no sweep has dropped any of those yet.
+    They were held up earlier than they were buffered, if they have waited for backups.
+    """
+
+    since_s: float
+    held_up_s: float
+    seen_s: float
+    is_undecided: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Counted:
+    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age."""
+
+    until_s: float = math.inf
+    undecided_since_s: Mapping[str, float] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -277,6 +342,8 @@ class Memory:
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
     sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
     """By node and deployment, the last sweep of its buffered packets."""
+    backlogs: dict[str, Backlog] = field(default_factory=dict)
+    """By deployment."""
     giving_way_since_s: float | None = None
     """Since when drains, loads and flips have been standing back for repairs."""
     taken_in: tuple[Stamp, int] | None = None
@@ -309,6 +376,8 @@ class Situation:
     memory: Memory = field(default_factory=Memory)
     focus: frozenset[str] | None = None
     """The only deployments that this step of the planner looks at, or None for all."""
+    counted: Counted = field(default_factory=Counted)
+    """Only for showing counts."""
 
     @property
     def fabric(self) -> Fabric:

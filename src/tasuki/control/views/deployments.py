@@ -26,6 +26,7 @@ from tasuki.rollout import (
     version_key,
     waiting_for,
 )
+from tasuki.rollout.situation import Counted
 
 COUNTS_LAST_S = 0.25
 
@@ -45,13 +46,24 @@ class PacketCounts:
     def __init__(self) -> None:
         self._counts: Counts = {}
         self._summed_s = 0.0
+        self._counted = Counted()
 
     def of(self, situation: Situation, stored: State) -> Counts:
         """Only what is `stored` is shown, since a node and the leader may die together with the rest."""
-        if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
+        is_recent = 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S
+        if not is_recent or self._has_caught_up(situation):
             self._counts = packet_counts(stored, Damage(situation).known_losses())
-            self._summed_s = situation.now_s
+            self._summed_s, self._counted = situation.now_s, situation.counted
         return self._counts
+
+    def _has_caught_up(self, situation: Situation) -> bool:
+        """Say whether counts have been stored since the sum, for want of which it may be called stale."""
+        then, now = self._counted, situation.counted
+        if then == now:
+            return False
+        if not then.undecided_since_s.keys() <= now.undecided_since_s.keys():
+            return True
+        return any(then.until_s < gap.ended_s <= now.until_s for gap in situation.observed.gaps.values())
 
 
 def deployment(
