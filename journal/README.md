@@ -114,8 +114,8 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
-- [After a loss of power, fewer packets have entered than have come out](bug-a-power-loss-leaves-entered-too-low.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
+- [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)

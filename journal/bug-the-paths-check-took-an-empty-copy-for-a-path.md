@@ -7,8 +7,8 @@ register's latest cells, while any living switch has them. A review called that 
 Then the packet does not see its flow's earlier writes, although nothing has crashed, and that is promised. The old check demanded exactly that, and 0.3.0 met it by
 [erasing the register](bug-pause-erases-registers.md). Nor can the packets be kept until the holders wake, since those may never, and a loss must be counted within 5 s.
 
-**What keeps the new one strict.** Only a packet whose every path lacks the cells is excused. It must be counted, as all are. And the excuse is void if the register then
-starts from zero after all: the run fails with "flows waited for the cells, and then did without". Once all holders are killed, an empty copy is a path again.
+**What keeps the new one strict.** Only a packet whose every path lacks the cells is excused. It must be counted, as all are. And the excuse is void if the register's count then
+goes back after all, to zero or to a stale standby's: the run fails. Once all holders are killed, an empty copy is a path again.
 
 **It also took a stale standby for a path**, since it compared only the epochs of cells. In seeds 5300190 and 5200111 a standby was paused, its owner wrote on and was cut off,
 and the standby woke first. It had 30 of 36 writes in one, and 2 of over 30 in the other. To deliver through it would lose those with no crash, so the leader was right to wait.

@@ -170,7 +170,6 @@ def test_flows_return_with_their_rack_although_the_registers_last_owner_has_died
     assert not cluster.leader.state.current("a").routing.stranded
 
 
-@pytest.mark.xfail(reason="What a rack had let in since its last report is in nobody's count.", strict=True)
 def test_no_more_come_out_than_have_entered_after_a_rack_dies_with_its_switches():
     cluster = Scenario(small_clos(pods=3, racks=3))
     cluster.deploy("a", "x", racks=(0, 1))
@@ -189,4 +188,4 @@ def test_no_more_come_out_than_have_entered_after_a_rack_dies_with_its_switches(
     cluster.settle()
     cluster.wait(10)
     counts = packet_counts(cluster.leader.state)["a"]
-    assert counts["entered"] >= counts["delivered"]
+    assert len(cluster.promises.packets) >= counts["entered"] >= counts["delivered"]

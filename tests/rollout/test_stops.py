@@ -1,5 +1,6 @@
 """After a planned stop or a restore, each deployment comes back with what it served."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
@@ -394,5 +395,52 @@ def test_earlier_drops_outside_the_routes_hide_none_of_them():
     unclosed = before["entered"] - before["delivered"]
     counts = {"entered": 50 - unclosed, "delivered": 40, "cpu_unread": 30, "endpoint_overload": 9}
     add_to_totals(situation.state, "a", counts=counts | {"over_demand": 103, SHED_EXCESS: 100})
-    accounts.book_unclosed_routes(situation, replace(world.deployment("a"), has_unclosed_routes=True))
+    accounts.book_unclosed_routes(
+        situation, replace(world.deployment("a"), has_unclosed_routes=True), is_first_time=True
+    )
     assert packet_counts(situation.state)["a"]["switch_failure"] == 7
+
+
+def lost_in_a_restore(world: Scenario, restore_it: Callable[[], None]) -> tuple[int, int]:
+    """Returns how many packets were lost, and how many are counted. The sender's have left it by then."""
+    port = world.promises.stored["a"][1].chain.service.ports[0]
+    [[host, *_]] = world.leader.state.current("a").hosts
+    world.send_packets = lambda: None
+    world.wait(2)
+    world.wiring.processes[host].paused = True
+    for _ in range(100):
+        world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
+    world.wait(0.3)
+    world.wiring.kill(host)
+    world.wiring.start(host)
+    restore_it()
+    world.wait(10)
+    world.out_of_reach.clear()
+    world.settle()
+    world.wait(25)
+    counts = packet_counts(world.leader.state)["a"]
+    lost = sum(not packet.delivered for packet in world.promises.packets)
+    return lost, counts["no_path"] + counts["switch_failure"]
+
+
+def test_a_rack_that_is_silent_through_a_restore_hides_none_of_them():
+    world = Scenario()
+    world.deploy("a", "x")
+    world.out_of_reach.add(min(world.fabric.endpoints))
+    lost, counted = lost_in_a_restore(world, lambda: restore(world))
+    assert counted >= lost > 0
+
+
+@pytest.mark.xfail(reason="Nothing says that the racks' counts belong with those in the backup.", strict=True)
+def test_nor_does_the_loss_of_the_store():
+    def restore_onto_nothing():
+        latest = world.leader.state
+        state = restoring.restored(saved, world.fabric, after_serial=latest.serial, now_s=world.now_s)
+        world.store.commit(world.store.epoch, ledger.changes(latest, state))
+        world.leader = world.leader_type(world)
+
+    world = Scenario()
+    world.deploy("a", "x")
+    saved = world.leader.state
+    lost, counted = lost_in_a_restore(world, restore_onto_nothing)
+    assert counted >= lost

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 
 from tasuki.forwarding.messages import Stamp
 from tasuki.rollout import Release
@@ -30,8 +31,8 @@ class ReturningWorld(World):
         super().__init__(seed, Weather(maintenance=0), log, setting=setting)
         self._failures: list[Failure] = []
         self._with_a_path: list[tuple[float, Packet]] = []
-        # By register, how many packets it had counted when one first had no path but by an empty copy.
-        self._waited_for: dict[str, int] = {}
+        # By register, how many packets had met it when one first waited for its cells, and their count.
+        self._waited_for: dict[str, tuple[int, int]] = {}
         # By register, its latest stamp. By switch and register, the last made while the switch was out.
         self._stamps: dict[str, Stamp] = {}
         self._missed: dict[tuple[str, str], Stamp] = {}
@@ -64,11 +65,10 @@ class ReturningWorld(World):
         self.settle()
         lost = [f"{sent_s:.1f} {packet}" for sent_s, packet in self._with_a_path if not packet.delivered]
         expect(not lost, NO_DROPS, f"{len(lost)} were lost that had a path, the first sent at {lost[:1]}")
-        for register, counted in self._waited_for.items():
-            later = self.promises.seen[register][counted:]
-            expect(
-                1 not in later, NO_DROPS, f"flows waited for the cells of {register}, and then did without"
-            )
+        for register, (met, count) in self._waited_for.items():
+            counts = [count, *self.promises.seen[register][met:]]
+            back = [(earlier, later) for earlier, later in pairwise(counts) if later <= earlier]
+            expect(not back, NO_DROPS, f"flows waited for {register}, and then its count went back: {back}")
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=False)
 
     def _pass(self, seconds: float, happen: Callable[[], None]) -> None:
@@ -155,7 +155,8 @@ class ReturningWorld(World):
             seen = self.promises.seen[register]
             holders = [self.wiring.processes[name].machine for name in self._with_the_cells(register)]
             if seen and holders and all(machine.cells(register).values for machine in holders):
-                self._waited_for.setdefault(register, len(seen))
+                count = max(machine.cells(register).values["packets"] for machine in holders)
+                self._waited_for.setdefault(register, (len(seen), count))
 
     def _has_path(self, packet: Packet, release: Release, out: set[str], *, needs_cells: bool = True) -> bool:
         """Says whether working switches join both endpoints and a loaded copy of each segment.

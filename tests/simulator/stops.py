@@ -1,7 +1,7 @@
 """A world in which the operator also stops, starts and restores the cluster, amid everything else.
 
 A stop must lose no packet and no register write, and every deployment must come back. A restore of a running
-cluster may lose counts and registers, so after one only versions, limits and progress are judged.
+cluster may lose packets and registers, as a failure may. It must count the first, and report the second.
 """
 
 from functools import partial
@@ -10,24 +10,14 @@ from tasuki.control import ledger
 from tasuki.errors import UnavailableError
 from tasuki.rollout import State, reconciler, restoring, stopping
 from tests.simulator.control import Leader
-from tests.simulator.promises import ALL_OR_NOTHING, Promises, expect
+from tests.simulator.promises import ALL_OR_NOTHING, expect
 from tests.simulator.world import World
 
 STOPS, RESTORES = 0.03, 0.02
 """Chances in each tick. One seed in three has restores."""
 
 
-class RestoredPromises(Promises):
-    was_restored = False
-
-    def check_accounts(self, state: State, **failures: bool) -> None:
-        if not self.was_restored:
-            super().check_accounts(state, **failures)
-
-
 class StoppingWorld(World):
-    promises_type = RestoredPromises
-
     def __init__(self, seed: int, *args, **options) -> None:
         self._has_restores = seed % 3 == 0
         self._is_stopping = self._has_missed_nodes = False
@@ -104,7 +94,7 @@ class StoppingWorld(World):
         """Replace the store with a backup of this very moment, so that nothing acknowledged is given up."""
         self.note("! the store is restored")
         self._depose()
-        self.promises.was_restored = self.nodes_failed = True
+        self.nodes_failed = True
         saved = ledger.load_state(self.store.values)
         state = restoring.restored(
             saved, self.fabric, after_serial=saved.serial, now_s=self.now_s, latest=saved

@@ -214,19 +214,40 @@ def inside(counts: Counter[str]) -> int:
     return counts["entered"] + counts["replicated"] - (counts["delivered"] + drops - counts[SHED_EXCESS])
 
 
-def book_unclosed_routes(situation: Situation, deployment: Deployment) -> None:
-    """Count what was inside the routes that a restore ended, just before the next ones open.
+def book_unclosed_routes(situation: Situation, deployment: Deployment, *, is_first_time: bool) -> None:
+    """Count what was inside the routes that a restore ended. The first time is just before the next open.
 
-    Its racks have dropped the old routes by now, and nothing is in flight. So what has not come out is lost.
+    Its racks have dropped the old routes by then. So what has not come out is lost, unless later routes have
+    it in their books. A rack that is silent may have let in more, so it is done again when all are back.
     """
+    state = situation.state
     if not deployment.has_unclosed_routes:
         return
-    if (lost := inside(packet_counts(situation.state)[deployment.id])) > 0:
-        add_to_totals(situation.state, deployment.id, counts={"switch_failure": lost})
+    is_final = not any(
+        _may_use_unclosed_routes(situation, rack, deployment) for rack in situation.fabric.endpoints
+    )
+    if not (is_first_time or is_final):
+        return
+    lost = inside(packet_counts(state)[deployment.id])
+    for generation in state.generations_of(deployment.id):
+        balances = (tally.balances.get(generation.number, 0) for tally in state.tallies.values())
+        lost -= sum(balances) - generation.lost
+    if lost > 0:
+        add_to_totals(state, deployment.id, counts={"switch_failure": lost})
         situation.record(
             "packets_lost", f"Up to {lost} packets were lost in the restore.", deployment=deployment.id
         )
-    situation.update_deployment(deployment, has_unclosed_routes=False)
+    situation.update_deployment(deployment, has_unclosed_routes=not is_final)
+
+
+def _may_use_unclosed_routes(situation: Situation, rack: str, deployment: Deployment) -> bool:
+    state, observed = situation.state, situation.observed
+    if situation.up(rack):
+        oldest = min(state.generations, default=state.serial)
+        return any(number < oldest for number in observed.reports[rack].generations)
+    ports = (port for each in state.releases_of(deployment) for port in each.chain.service.ports)
+    has_counts = deployment.id in state.tallies.get(rack, Tally()).counts
+    return rack not in observed.dead and (has_counts or any(port.endpoint == rack for port in ports))
 
 
 # Registers

@@ -40,6 +40,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
         _mark_live(situation, deployment, release.version)
     if release and deployment.is_starting and _has_reached_its_racks(situation, current):
         situation.update_deployment(deployment, is_starting=False, load_at_stop={})
+    if release:
+        accounts.book_unclosed_routes(situation, deployment, is_first_time=False)
     losses.count_losses(situation, current)
     for old in older:
         _retire(situation, old)
@@ -75,7 +77,9 @@ def _is_ready(situation: Situation, pending: Generation) -> bool:
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
     if pending.release is not None:
-        accounts.book_unclosed_routes(situation, deployment)
+        accounts.book_unclosed_routes(
+            situation, deployment, is_first_time=not situation.state.current(deployment.id)
+        )
     custody.pass_on(
         situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
     )

@@ -41,10 +41,24 @@ def lost_packets(situation: Situation, generation: Generation) -> int | None:
 
 def book_losses(situation: Situation, closed: Generation) -> None:
     """Move the final figure to the deployment's totals, as the generation is forgotten."""
+    _book_unreported_sources(situation, closed)
     if closed.lost:
         add_to_totals(situation.state, closed.deployment, counts={"switch_failure": closed.lost})
         message = f"Up to {closed.lost} packets were lost with a failed node."
         situation.record("packets_lost", message, deployment=closed.deployment)
+
+
+def _book_unreported_sources(situation: Situation, closed: Generation) -> None:
+    """Count the packets that came out beyond those known to have gone in, if a source died with its count."""
+    state = situation.state
+    surplus = -sum(state.tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
+    racks = set(situation.endpoints_of(closed)) - situation.yet_to_join(closed)
+    if surplus <= 0:
+        return
+    if closed.restarted:  # A copier. Nobody can tell its copies from packets that a dead rack let in.
+        add_to_totals(state, closed.deployment, counts={"replicated": surplus})
+    elif any(closed.number not in state.tallies[rack].closed for rack in racks):
+        add_to_totals(state, closed.deployment, counts={"entered": surplus})
 
 
 def is_hit(situation: Situation, generation: Generation) -> bool:
