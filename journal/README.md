@@ -140,6 +140,7 @@ Some of these name a part that is still open.
 - [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
 - [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
 - [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
+- [A change of hop reordered a flow at its register](bug-a-change-of-hop-reordered-a-register.md)
 - [A change of model was accepted, and never ended](bug-a-change-of-model-never-ended.md)
 - [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
 - [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)
@@ -273,6 +274,7 @@ Some of these name a part that is still open.
 - [A segment passed the limit on work](bug-a-segment-passed-the-limit-on-work.md)
 - [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
 - [A silent peer delayed the news that nodes were down](bug-a-silent-peer-delayed-news-of-nodes.md)
+- [A silent rack hid the packets that a restore lost](bug-a-silent-rack-hid-what-a-restore-lost.md)
 - [A silent store member or orchestrator showed as down only after 8 s](bug-a-silent-store-member-showed-after-8-s.md)
 - [A slow leader never finished an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [A slow planned stop lost every tenant's registers](bug-slow-stop-loses-registers.md)
@@ -317,6 +319,7 @@ Some of these name a part that is still open.
 - [A version was not read as it was submitted](bug-a-version-was-not-read-as-submitted.md)
 - [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
 - [A woken owner ran its whole backlog, and then dropped it](bug-a-woken-owner-dropped-its-backlog.md)
+- [A woken rack sent the newer part of its backlog first](bug-a-woken-racks-backlog-was-divided.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
 - [A worker's start that was cancelled ended the fork server, and other jobs failed](bug-a-cancelled-start-ended-the-fork-server.md)
 - [A write during a pause missed the serving version's own rows](bug-a-write-missed-the-serving-versions-own-rows.md)
@@ -327,6 +330,7 @@ Some of these name a part that is still open.
 - [After a change of the fabric, one taken port kept a stopped cluster from starting](bug-a-taken-port-stopped-a-changed-cluster.md)
 - [After a crash in a rotation, the stopped store could not be verified, backed up or restored](bug-a-killed-rotation-shut-the-store.md)
 - [After a long pause, packets with a path were dropped](bug-a-long-pause-dropped-packets-with-a-path.md)
+- [After a loss of power, fewer packets had entered than had come out](bug-a-power-loss-leaves-entered-too-low.md)
 - [After a lost store was restored, more packets were delivered than had entered](bug-a-restore-showed-more-delivered-than-entered.md)
 - [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
@@ -399,6 +403,7 @@ Some of these name a part that is still open.
 - [Idle time-outs that nobody read filled the leader](bug-unread-notifications-filled-the-leader.md)
 - [In YAML some MAC addresses silently became others](bug-yaml-numbers.md)
 - [In a partition, owner and standby both ran](bug-both-holders-ran-in-a-partition.md)
+- [Late counts passed for fresh, at a cut and at its healing](bug-late-counts-passed-for-fresh.md)
 - [Listed rows did not come in the order in which they win](bug-listed-rows-changed-their-order.md)
 - [Listing entries silenced the leader](bug-listing-groups-silenced-the-leader.md)
 - [Many skips made segments that could not be loaded](bug-many-skips-made-unloadable-segments.md)

@@ -228,7 +228,7 @@ class Deployment:
     is_starting: bool = False
     load_at_stop: Load = field(default_factory=dict)
     has_unclosed_routes: bool = False
-    """A restore has ended its routes without closing them, and what they lost is yet to be counted in full."""
+    """A restore has ended its routes without closing them, and their loss is yet to be counted in full."""
     counter_epoch: int = 0
     """That of the version that serves. The counts of earlier epochs are dropped."""
 
