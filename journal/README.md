@@ -123,7 +123,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
-- [Real cuts still cost packets, and are counted late](bug-real-cuts-still-cost-packets-and-time.md)
+- [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -439,6 +439,7 @@ Some of these name a part that is still open.
 - [Packet-outs vanished when the leader changed](bug-packet-outs-vanished-with-the-leader.md)
 - [Packets that waited on a switch were passed by later ones](bug-a-fence-in-a-flip-reorders-a-flow.md)
 - [Packets waited on a switch that had no way on, and were lost there](bug-packets-waited-on-a-switch-with-no-way-on.md)
+- [Packets were lost that were sent after a cut had healed](bug-packets-were-lost-after-a-healing.md)
 - [Reading a large register killed both its switches](bug-large-register-kills-switches.md)
 - [Reading or setting many counters silenced the leader](bug-many-counters-silenced-the-leader.md)
 - [Refusals were falsely proven](bug-false-proofs.md)

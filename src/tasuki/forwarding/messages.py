@@ -76,6 +76,13 @@ class Doubt(_Message, frozen=True):
     generation: int
 
 
+class DeadEnd(_Message, frozen=True):
+    """Some packets of this entry of the *sender's* will never get a hop. Their ingress is to wait."""
+
+    generation: int
+    entry: int
+
+
 class Flush(_Message, frozen=True):
     """Follows an entry's packets to their last register. `trail` has the nodes that have sent it so far."""
 
@@ -234,6 +241,7 @@ GenerationMessage = (
     | Claim
     | Refuse
     | Doubt
+    | DeadEnd
     | Flush
     | Flushed
     | Overtaken

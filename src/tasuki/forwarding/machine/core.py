@@ -17,6 +17,7 @@ from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Register, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.dead_ends import DeadEnds
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.hand_overs import HandOvers
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
@@ -35,6 +36,7 @@ from tasuki.forwarding.messages import (
     Close,
     Commit,
     Confirm,
+    DeadEnd,
     Doubt,
     Flush,
     Flushed,
@@ -116,6 +118,7 @@ class NodeMachine:
         self._closing = Closing(self._traffic, self._registers)
         self._standbys = Standbys(self._traffic, self._closing, self._registers)
         self._overtaking = Overtaking(self._traffic, self._closing)
+        self._dead_ends = DeadEnds(self._traffic, self._closing, self._overtaking)
         self._rebinding = Rebinding(
             self._traffic, self._closing, self._standbys, self._overtaking, self._committed
         )
@@ -196,6 +199,8 @@ class NodeMachine:
             self._traffic.send(neighbour, commit)
         for generation in held:
             if generation.awake and not generation.superseded:
+                for neighbour in generation.recovering:
+                    self._dead_ends.give_up(generation, neighbour)
                 self._rebinding.supersede(generation)
                 self._traffic.stop_entering(generation)
                 self._closing.examine(generation.vertices)
@@ -330,6 +335,8 @@ class NodeMachine:
             self._receive_from_lost(neighbour, generation, message)
         elif isinstance(message, Flush | Flushed | Overtaken):
             self._overtaking.receive(neighbour, generation, message)
+        elif isinstance(message, DeadEnd):
+            self._dead_ends.hear(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
@@ -381,6 +388,7 @@ class NodeMachine:
         self._traffic.unstamped = False
         self._closing.tick()
         self._overtaking.tick()
+        self._dead_ends.tick()
         for generation in self._generations.values():
             self._standbys.announce(generation)
 
@@ -509,6 +517,7 @@ class NodeMachine:
             or self._closing.resume_wait_ticks
             or self._closing.receipts.needs_tick
             or self._overtaking.needs_tick
+            or self._dead_ends.needs_tick
             or self._closing.stragglers.needs_tick(self._closing.behind_packets)
             or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.unstamped and self._registers)
@@ -721,6 +730,7 @@ class NodeMachine:
             self._traffic.send(neighbour, Unbind(generation.number))
         if isinstance(message, Bind | Unbind) and neighbour in generation.recovering:
             self._rebinding.give_up(generation, neighbour)
+            self._dead_ends.give_up(generation, neighbour)
         self._awaited = None
 
     def _receive_about(

@@ -87,7 +87,7 @@ class Vertex:
 
     For `overtaking.py`, `sent_to` and `received_from` are the neighbours that its packets have crossed to and
     from. Groups that are `flushing` wait to change their hop, and those `left_to_a_resume` send no more.
-    It `was_resumed` once a later generation has taken some of its packets.
+    It `was_resumed` once a later generation has taken some of its packets. See `dead_ends.py` too.
     """
 
     __slots__ = (
@@ -109,6 +109,7 @@ class Vertex:
         "holding",
         "hops_in_use",
         "index",
+        "is_a_dead_end",
         "lacks_cells",
         "left_to_a_resume",
         "received_from",
@@ -139,7 +140,7 @@ class Vertex:
         self.hops_in_use: dict[int, Hop] = {}
         self.flushing: frozenset[int] = _NONE
         self.left_to_a_resume: frozenset[int] = _NONE
-        self.was_resumed = False
+        self.was_resumed = self.is_a_dead_end = False
         self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
         self.attempt = 0

@@ -1,0 +1,90 @@
+"""Keeps packets at their ingress once their routes are known to lead nowhere, so that new routes take them.
+
+A rack that is cut off with its switches goes on using its old routes. When the cut heals, its packets have a
+path again, but the leader may need a second or two to reach it. What it sent meanwhile would end in a
+switch's buffer, perhaps half processed, and be lost as that switch catches up with later versions.
+
+But a switch learns at once that a hop is gone for good: the neighbour answers, and no longer has the
+generation. It tells the entries before it, and the ingress then buffers, where any version can take over.
+That holds up the port's packets that could still be delivered too. So it ends if no new routes come.
+"""
+
+from tasuki.forwarding.entries import TO_STANDBY, Hop, Ingress
+from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.overtaking import Overtaking
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import DeadEnd
+
+# After a cut, controllers have taken up to 2.3 s to reach all their nodes again.
+NEW_ROUTES_WAIT_TICKS = 80
+
+
+class DeadEnds:
+    def __init__(self, traffic: Traffic, closing: Closing, overtaking: Overtaking) -> None:
+        self._traffic = traffic
+        self._closing = closing
+        self._overtaking = overtaking
+        self._ticks_left: dict[Vertex, int] = {}
+
+    @property
+    def needs_tick(self) -> bool:
+        return bool(self._ticks_left)
+
+    def give_up(self, generation: Generation, neighbour: str) -> None:
+        """Takes in that a lost neighbour will not return to a generation."""
+        self._closing.account()
+        for vertex in generation.vertices:
+            if vertex.is_open and any(hop.node == neighbour for hop in _hops_without_a_way(vertex)):
+                self._tell_sources(vertex)
+
+    def hear(self, neighbour: str, generation: Generation, word: DeadEnd) -> None:
+        self._closing.account()
+        for vertex in generation.vertices:
+            if not (vertex.is_open and neighbour in vertex.sent_to) or vertex.is_a_dead_end:
+                continue
+            if Hop(neighbour, word.entry) not in _hops_in_use(vertex):
+                continue
+            if isinstance(vertex.entry.action, Ingress):
+                vertex.is_a_dead_end, self._ticks_left[vertex] = True, NEW_ROUTES_WAIT_TICKS
+                self._hold(vertex, frozenset(vertex.entry.groups))
+            else:
+                self._tell_sources(vertex)
+
+    def tick(self) -> None:
+        for vertex, left in list(self._ticks_left.items()):
+            self._ticks_left[vertex] = left - 1
+            if vertex.closed or not vertex.has_input:
+                del self._ticks_left[vertex]
+            elif left == 1:
+                del self._ticks_left[vertex]
+                self._hold(vertex, frozenset())
+
+    def _hold(self, entrance: Vertex, groups: frozenset[int]) -> None:
+        entrance.left_to_a_resume = groups
+        self._overtaking.review(entrance)
+        self._traffic.open(entrance)
+        self._closing.examine([entrance])
+        self._closing.changed = True
+
+    def _tell_sources(self, vertex: Vertex) -> None:
+        if vertex.is_a_dead_end or not vertex.received_from:
+            return
+        vertex.is_a_dead_end = True
+        for source in sorted(vertex.received_from.intersection(vertex.generation.live_neighbours())):
+            self._traffic.send(source, DeadEnd(vertex.generation.number, vertex.index))
+
+
+def _hops_without_a_way(vertex: Vertex) -> list[Hop]:
+    """Lists the hops of the groups that can only buffer packets."""
+    hops: list[Hop] = []
+    for group, of_group in vertex.entry.groups.items():
+        if group != TO_STANDBY and not (vertex.entry.watched or vertex.next_hop(group)):
+            hops += of_group
+    return hops
+
+
+def _hops_in_use(vertex: Vertex) -> list[Hop]:
+    """Lists each group's first live hop, even if that refuses."""
+    firsts = (next(filter(vertex.is_live, hops), None) for hops in vertex.entry.groups.values())
+    return [hop for hop in firsts if hop]
