@@ -320,6 +320,7 @@ Some of these name a part that is still open.
 - [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
 - [A woken owner ran its whole backlog, and then dropped it](bug-a-woken-owner-dropped-its-backlog.md)
 - [A woken rack sent the newer part of its backlog first](bug-a-woken-racks-backlog-was-divided.md)
+- [A woken switch counted its lost packets as `no_path`](bug-a-woken-switch-blamed-no-path.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
 - [A worker's start that was cancelled ended the fork server, and other jobs failed](bug-a-cancelled-start-ended-the-fork-server.md)
 - [A write during a pause missed the serving version's own rows](bug-a-write-missed-the-serving-versions-own-rows.md)

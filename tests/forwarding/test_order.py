@@ -397,7 +397,7 @@ def test_a_switch_that_tells_of_stuck_packets_only_after_their_routes_were_remov
     scene.flip(second)
     scene.run()
     scene.remove("b", 1)
-    scene.nodes["b"].receive("c", Stuck("tenant", 1, "a", 1, frozenset([None])))
+    scene.nodes["b"].receive("c", Stuck("tenant", 1, "d", 1, frozenset([None])))
     third = through("c", 3).routes()
     scene.prepare(third)
     scene.flip(third)
@@ -405,3 +405,9 @@ def test_a_switch_that_tells_of_stuck_packets_only_after_their_routes_were_remov
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 4)
     assert not scene.nodes["b"].cells(COUNT.id).values
+
+
+def test_packets_that_a_switch_loses_with_its_routes_are_not_said_to_have_had_no_path():
+    scene = with_a_packet_stuck_on_a()
+    scene.remove("a", 1)
+    assert scene.counts("tenant") == {"entered": 1, "switch_failure": 1}

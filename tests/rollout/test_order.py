@@ -94,3 +94,23 @@ def test_later_packets_do_not_go_round_those_that_wait_for_a_hold_down_to_end():
 @pytest.mark.parametrize("cut_s", [2.0, 2.5, 3.0])
 def test_nor_those_whose_link_was_taken_for_dead(cut_s):
     assert leaf_cut_from_the_only_spine(cut_s=cut_s)
+
+
+@pytest.mark.xfail(reason="A rack that is invited waits for no packets of older routes.", strict=True)
+def test_new_routes_do_not_pass_the_packets_that_wait_for_a_paused_rack():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    rack, first = max(cluster.fabric.endpoints), len(cluster.promises.packets)
+    cluster.wiring.long_silent.add(rack)
+    cluster.wiring.processes[rack].paused = True
+    with cluster.stalled():
+        send(cluster, 2)
+    cluster.until(lambda: cluster.leader.state.current("a").invited)
+    cluster.out_of_reach.add(rack)
+    cluster.wiring.processes[rack].paused = False
+    send(cluster, 1)
+    cluster.out_of_reach.clear()
+    idle(cluster, 5)
+    arrived = [id(packet) for packet in cluster.promises.arrivals if packet.to_port == 2]
+    sent = [id(packet) for packet in cluster.promises.packets[first:] if id(packet) in arrived]
+    assert [each for each in arrived if each in sent] == sent

@@ -510,9 +510,11 @@ class Traffic:
             del self._entrances[key]
         self._behind_a_backlog.discard(vertex)
         self.deliveries.pop(_HOSTS + vertex.tag, None)
+        # Only a switch that was out of reach loses routes that still have packets. Those may have had a path.
+        reason = "no_path" if self._node in self.endpoints else "switch_failure"
         for end in self.buffer.places_of(vertex):
             while end in self.buffer:
-                self._count_out(vertex.tag, "no_path", self.buffer.take(end).packets)
+                self._count_out(vertex.tag, reason, self.buffer.take(end).packets)
         self._note_held(vertex, -sum(len(batch.records) for batch in vertex.held))
         del self.vertices[vertex.tag]
 
