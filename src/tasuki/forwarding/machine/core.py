@@ -333,7 +333,11 @@ class NodeMachine:
             generation.is_doubted, self._awaited = True, None
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
-        elif isinstance(message, Flush | Flushed | Overtaken):
+        else:
+            self._receive_from_live(neighbour, generation, message)
+
+    def _receive_from_live(self, neighbour: str, generation: Generation, message: GenerationMessage) -> None:
+        if isinstance(message, Flush | Flushed | Overtaken):
             self._overtaking.receive(neighbour, generation, message)
         elif isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
