@@ -723,6 +723,15 @@ def _swap_counts_in_a_crash(record: Record) -> None:
     _clue(record, "out of order")
 
 
+def _swap_counts_after_a_loss(record: Record) -> None:
+    """The same, some seconds after the count has truly gone back."""
+    _swap_counts_in_a_crash(record)
+    rows = _pulse_arrivals(record)
+    sent_at = record.sent["at"][record.received["serial"][rows]]
+    record.received["count"][rows[sent_at > sent_at[-1] - 5]] -= 2
+    record.notes["fault"][0]["at"] -= 5
+
+
 def _overtake_across_a_flip(record: Record) -> None:
     """A node has just failed, but the first packet to pass the other was sent after a flip."""
     _overtake("switch", "pause", -0.5, 5)(record)
@@ -744,6 +753,18 @@ def _report_a_loss_too_early(record: Record) -> None:
     record.notes["event"] = [report]
     for reading in record.notes["statuses"]:
         reading["rows"].get("probe.pulse", {})["register_losses"] = int(reading["ended"] > before - 2)
+
+
+def _report_only_the_next_loss(record: Record) -> None:
+    _repeat_count(1)(record)
+    fault = record.notes["fault"][0]
+    fault["until"] = fault["at"] + 0.6
+    at = fault["until"] + 6
+    record.notes["fault"].append(fault | {"at": at, "struck": at, "until": at + 1})
+    record.notes["event"] = [{"what": "register_writes_lost", "deployment": "probe.pulse", "at_s": at + 0.1}]
+    last = copy.deepcopy(record.notes["statuses"][-1]) | {"asked": at + 20, "ended": at + 20}
+    record.notes["statuses"].append(last)
+    _pulse(record)["register_losses"] = 1
 
 
 def _count_in_a_failure_as(reason: str) -> Lie:
@@ -896,7 +917,11 @@ MORE_LIES: dict[str, list[Lie]] = {
         _pause_in_place_of_the_crash(_set_a_register_back),
         _set_back_as_two_bystanders_crash,
     ],
-    "lost_writes_are_reported": [_report_a_loss_with_no_event, _report_a_loss_too_early],
+    "lost_writes_are_reported": [
+        _report_a_loss_with_no_event,
+        _report_a_loss_too_early,
+        _report_only_the_next_loss,
+    ],
     "writes_end": [
         _amid_a_fault(_hold_a_write, "switch", "kill"),
         _amid_a_fault(_hold_a_write, "controller", "pause"),
@@ -978,6 +1003,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _pause_in_place_of_the_crash(_repeat_count(1)),
         _slip_beside_a_stateless_host,
         _swap_counts_in_a_crash,
+        _swap_counts_after_a_loss,
     ],
     "one_version_each": [_serve_a_held_version],
     "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],

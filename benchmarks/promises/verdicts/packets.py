@@ -442,7 +442,7 @@ def registers_keep_count(seen: Evidence) -> Finding:
     for life in counted_lives(seen):
         cases += len(seen.sent_between(life.stream, life.live, life.end))
         for serial, start, end in register_slips(seen, life):
-            if _only_overtaken(seen, life, serial, start - BUFFERING_S, end + BUFFERING_S):
+            if _is_out_of_order(seen, life, serial, start, end):
                 reordered.append(serial)
             elif not seen.excuses.crashed_holders(life.name, start, end):
                 others.append(serial)
@@ -473,13 +473,27 @@ def _only_overtaken(seen: Evidence, life: Life, serial: int, start: float, end: 
     return bool(steps.min() > 0 and steps.sum() <= (own > before[-1]).sum())
 
 
+def _is_out_of_order(seen: Evidence, life: Life, serial: int, start: float, end: float) -> bool:
+    """Spans of several lengths are tried, since a long one may also have a loss of writes in it."""
+    margins_s = (1, 3, 8, BUFFERING_S)
+    return any(_only_overtaken(seen, life, serial, start - s, end + s) for s in margins_s)
+
+
 def register_losses(life: Life, at: float) -> int:
     """As last read before this time."""
     return next((row["register_losses"] or 0 for row in reversed(life.readings) if row["ended"] < at), 0)
 
 
+def _next_failure_at(seen: Evidence, failures: list[Note], slipped: float) -> float:
+    """When the first began whose report cannot be that of these, since they had ended long enough before."""
+    over = max(slipped, *(failure["until"] for failure in failures))
+    later = (failure["at"] for failure in seen.excuses.failures if failure["at"] > over)
+    is_apart = (at for at in later if at - over - seen.excuses.leaderless_s(over, at) > COUNTS_LAG_S)
+    return min(is_apart, default=np.inf)
+
+
 def lost_writes_are_reported(seen: Evidence) -> Finding:
-    """The report must follow the last write that was lost.
+    """The report must follow the last write that was lost, and not be that of a later failure.
 
     A deployment that is deleted within seconds of the loss has no status left to show it in.
     """
@@ -491,13 +505,13 @@ def lost_writes_are_reported(seen: Evidence) -> Finding:
             if serial not in repeats or not failures or life.end < at + BUFFERING_S:
                 continue
             start, end = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
-            since = max(start, before)
+            since, end = max(start, before), min(end, _next_failure_at(seen, failures, at))
             reported = register_losses(life, end) > register_losses(life, since) and any(
                 (event["what"], event["deployment"]) == ("register_writes_lost", life.name)
                 and since < event["at_s"] < end
                 for event in seen.record.notes["event"]
             )
-            if not reported and not _only_overtaken(seen, life, serial, start - excuses.CRASH_S, end):
+            if not reported and not _is_out_of_order(seen, life, serial, before, at):
                 silent.append(serial)
             cases += 1
     return Finding(cases, seen.bunches(silent, "repeated a count, and no loss of writes was reported"))
