@@ -17,7 +17,7 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.emulator.engine import Segment
 from tasuki.place import Network
-from tasuki.rollout import Freshness, State
+from tasuki.rollout import Freshness, RouteBatch, State, reconciler
 from tasuki.store import campaign, open_store
 from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
@@ -101,3 +101,10 @@ async def test_a_part_that_is_down_is_shown_while_a_silent_peer_is_still_being_a
     finally:
         watching.cancel()
         await asyncio.gather(watching, return_exceptions=True)
+
+
+async def test_the_routes_of_a_step_that_was_dropped_are_not_worked_out_beside_the_repair(server):
+    asked = []
+    job = SimpleNamespace(deployment="a", run=lambda *_: asked.append(1))
+    await server.leader._solve(reconciler.Solve(-(1 << 30), RouteBatch({}, (job,)), None))
+    assert not asked

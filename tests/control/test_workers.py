@@ -15,7 +15,7 @@ from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.workers import Workers
 from tasuki.errors import UnavailableError
 from tasuki.place import Network, Occupancy, Outage, Route
-from tasuki.rollout import RouteBatch, RouteJob
+from tasuki.rollout import Observed, RouteBatch, RouteJob, Situation, SituationJob, State
 from tasuki.rollout.routes import still_fits
 from tests.place.chains import chain_of, graph_fabric, segment
 from tests.support.p4runtime import document
@@ -129,3 +129,20 @@ async def test_a_pipeline_is_loaded_while_compilations_take_every_splitter():
         config = await asyncio.wait_for(Pipelines().of("app", "digest", leader, "own"), PATIENCE_S)
         assert config.pipeline.tables
     await asyncio.gather(*busy, return_exceptions=True)
+
+
+def process_id(_situation: Situation) -> int:
+    return os.getpid()
+
+
+async def test_on_three_cores_one_placer_does_all_the_placing():
+    network, cores = detours(30)[0], os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:3])
+    try:
+        workers = Workers(network.fabric, preload=[])
+    finally:
+        os.sched_setaffinity(0, cores)
+    job = SituationJob(Situation(network, State(), Observed(), 0).outline(), process_id)
+    with contextlib.closing(workers):
+        await until(lambda: workers._idle["place"])
+        assert len(set(await asyncio.gather(*(workers.work_on(job) for _ in range(3))))) == 1

@@ -32,8 +32,9 @@ from tasuki.errors import DeposedError, NotFoundError, TooLateError, Unavailable
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
-from tasuki.place import Network
+from tasuki.place import Network, Routing
 from tasuki.rollout import (
+    DEFAULT_POLICY,
     CallJob,
     Compiled,
     CompileJob,
@@ -136,8 +137,10 @@ class Leader:
         self.informed = asyncio.Event()
         self.timings = EditTimings()
         self._target_compiler = settings.target_compiler
+        # A placement that waited in line for a worker would be made on room that others have taken since.
+        policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
         self._reconciler = Reconciler(
-            network, state, self._now_s(), epoch=term.epoch, splitters=workers.splitters
+            network, state, self._now_s(), epoch=term.epoch, splitters=workers.splitters, policy=policy
         )
         self._observe()
         self._freshness = Freshness(
@@ -402,12 +405,20 @@ class Leader:
                 return await self.workers.make_room(order.job, order.tenant)
             case RouteBatch():
                 routings = await self.workers.route(order.job)
-                return await asyncio.to_thread(order.job.run, self.network) if routings is None else routings
+                return await self._route_here(order.ticket, order.job) if routings is None else routings
             case ReadCellsJob(holders):
                 return await read_cells(self.fleet, holders)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
+
+    async def _route_here(self, ticket: int, batch: RouteBatch) -> dict[str, Routing]:
+        """Route in a thread, until the step is dropped. The repair that drops it needs the interpreter."""
+        routings: dict[str, Routing] = {}
+        for job in batch.jobs:
+            if self._reconciler.is_under_way(ticket):
+                routings |= await asyncio.to_thread(RouteBatch(batch.charges, (job,)).run, self.network)
+        return routings
 
     async def _compile(
         self, job: CompileJob, document: Document | None, tenant: str | None, done: Compilations | None = None

@@ -5,6 +5,7 @@ waits behind long searches, nor a repair behind placements, and one tenant never
 
 Most splitters yield the processor to packets. A few do not, and get the requests for as long as they are
 enough, so that an edit is quick on a machine that packets fill. Placers and routers are few and never yield.
+So the placers are never so many that they could take every core from the nodes, whose progress edits await.
 """
 
 import asyncio
@@ -35,6 +36,8 @@ MOST_ROUTERS = 8
 SWITCHES_FOR_A_ROUTER = 20
 """On a very small fabric routes are found sooner than they could be sent."""
 _CORES_FOR_A_PROMPT_SPLITTER = 8
+_CORES_KEPT_FROM_PLACERS = 2
+"""One for the rest of the control plane, and one for the nodes."""
 _FEWEST_READY = 4
 _REHEARSERS = 4
 """So many rehearsals can be under way, and leave a worker for each placement."""
@@ -66,7 +69,8 @@ class Workers:
         self.splitters = max(2, splitters or cores)
         self._prompt_splitters = min(self.splitters, cores // _CORES_FOR_A_PROMPT_SPLITTER)
         self._routers = routers or (worthwhile if worthwhile > 1 else 0)
-        self._placers = min(DEFAULT_POLICY.placers + _REHEARSERS, self.splitters)
+        spare_cores = max(1, cores - _CORES_KEPT_FROM_PLACERS)
+        self.placers = min(DEFAULT_POLICY.placers + _REHEARSERS, self.splitters, spare_cores)
         self._is_large = len(fabric.switches) >= _LARGE_FABRIC_SWITCHES
         self._fabric = pickle.dumps(replace(fabric))  # A copy, which has none of its indexes.
         self._context = multiprocessing.get_context("forkserver")
@@ -76,7 +80,7 @@ class Workers:
         self._idle: dict[Kind, list[_Member]] = defaultdict(list)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._splitting = {is_urgent: asyncio.Semaphore(self.splitters) for is_urgent in (False, True)}
-        self._placing = asyncio.Semaphore(self._placers)
+        self._placing = asyncio.Semaphore(self.placers)
         self._shares: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
         )
@@ -84,7 +88,7 @@ class Workers:
         self._is_closed = False
         self._start_up_to("prompt split", self._prompt_splitters)
         self._start_up_to("split", min(_FEWEST_READY, self.splitters) - self._prompt_splitters)
-        self._start_up_to("place", min(_FEWEST_READY, self._placers))
+        self._start_up_to("place", min(_FEWEST_READY, self.placers))
 
     def prepare_to_lead(self) -> None:
         """Start the routers. On a large fabric start all the others too, for bursts."""
@@ -243,7 +247,7 @@ class Workers:
 
     async def _start_all_later(self) -> None:
         await asyncio.sleep(_TAKING_OVER_S)
-        self._start_up_to("place", self._placers + 1)  # One is for the planner.
+        self._start_up_to("place", self.placers + 1)  # One is for the planner.
         self._start_up_to("split", self.splitters - self._prompt_splitters)
 
     def _background(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:

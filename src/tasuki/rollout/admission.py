@@ -550,7 +550,7 @@ class Admission:
         self, placing: _Placing, search: Search, *, sees_rivals: bool
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         # A drain moves most deployments at once, and an edit must not wait in line behind them all.
-        placers = self._now().policy.placers - (1 if placing.move else 0)
+        placers = max(1, self._now().policy.placers - (1 if placing.move else 0))
         yield from until(lambda: self.placing < placers)
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:

@@ -17,6 +17,8 @@ class Policy:
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5
     """While edits queue up, the planner stands back for as long as its last step took, up to this."""
+    slow_step_s: float = 1.0
+    """The step after one that took this long claims no switch."""
     commits_wait_s: float = 5.0
     """A step that keeps requests waiting this long is dropped for them. The next gets twice as long."""
     answer_within_s: float = 120.0
@@ -66,6 +68,8 @@ class Policy:
     """A generation that its nodes have not all installed by then is laid afresh."""
     detour_lasts_s: float = 5.0
     """A harmless detour is kept this long, since the next wave may well need it again."""
+    wait_for_closing_s: float = 15.0
+    """It is also kept until the routes before it have closed, for this long at most."""
     waves_to_wait_for_a_copy: int = 2
     """A release that could run on one copy waits this many reprogrammings for the others."""
     wait_for_a_spare_s: float = 30.0
@@ -83,6 +87,8 @@ class Policy:
     """Neither waits for longer than the larger of these."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
+    steps_between_retries: int = 4
+    """Nor sooner than so many times what its step took. Slow ones would leave no time for anything else."""
     wait_for_rest_s: float = 10.0
     """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
     give_way_s: float = 2.0

@@ -281,6 +281,10 @@ class Reconciler:
         """Whether no request, move or step is under way."""
         return not self._procedures
 
+    def is_under_way(self, ticket: int) -> bool:
+        """Say whether anything still waits for what is done for a ticket."""
+        return ticket in self._procedures
+
     @property
     def is_superseded(self) -> bool:
         """Whether the stored fabric is no longer its own. It then decides nothing, and the term must end."""
@@ -391,6 +395,11 @@ class Reconciler:
         if self._timing.has_step_overstayed(self._now_s):
             self._drop_step(ticket)
             self._timing.note_overstay()
+            self._put_off_claims(was_slow=True)
+
+    def _put_off_claims(self, *, was_slow: bool) -> None:
+        """That is never done twice in a row, or slow steps would claim nothing at all."""
+        self._memory.are_claims_put_off = was_slow and not self._memory.are_claims_put_off
 
     def _drop_step(self, ticket: int) -> None:
         self._procedures.pop(ticket).close()
@@ -506,6 +515,9 @@ class Reconciler:
             state = yield from planner.step(situation)
             yield from until(lambda: self._write is None)
         self._timing.note_finished_step()
+        took_s = self._now_s - situation.now_s
+        self._memory.put_off_drains(situation.now_s, self.policy.steps_between_retries * took_s)
+        self._put_off_claims(was_slow=took_s >= self.policy.slow_step_s)
         if self.state is not situation.state:
             state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
             counted_s = self._date_of_reports_s()

@@ -280,6 +280,7 @@ class Setback:
     """An attempt that failed: against which facts, why, and when it did so first and last.
 
     A flip `may_pass` if others' switches were away, or their routes changing, when it was last tried.
+    One that was slow is not repeated for `rest_s` from its start.
     """
 
     facts: Hashable
@@ -287,6 +288,7 @@ class Setback:
     first_s: float
     last_s: float
     may_pass: bool = False
+    rest_s: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -346,12 +348,20 @@ class Memory:
     """By deployment."""
     giving_way_since_s: float | None = None
     """Since when drains, loads and flips have been standing back for repairs."""
+    are_claims_put_off: bool = False
+    """For one step, since the last was slow."""
     taken_in: tuple[Stamp, int] | None = None
     """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)
     """By tenant, the first versions that are being admitted."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
+
+    def put_off_drains(self, tried_s: float, rest_s: float) -> None:
+        """Have the switches rest that were tried in vain at this time."""
+        for switch, setback in self.drains.items():
+            if setback.last_s == tried_s:
+                self.drains[switch] = replace(setback, rest_s=rest_s)
 
     @contextlib.contextmanager
     def undone_on_failure(self) -> Iterator[None]:
@@ -562,7 +572,7 @@ class Situation:
     def may_retry(self, earlier: Setback | None, facts: Hashable, *, after_s: float) -> bool:
         if earlier is None:
             return True
-        is_too_soon = earlier.last_s <= self.now_s < earlier.last_s + after_s
+        is_too_soon = earlier.last_s <= self.now_s < earlier.last_s + max(after_s, earlier.rest_s)
         return facts != earlier.facts and not is_too_soon
 
     @contextlib.contextmanager
