@@ -114,8 +114,9 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
-- [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
+- [A write that a switch cannot apply pins its deployment](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
+- [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
@@ -165,6 +166,7 @@ Some of these name a part that is still open.
 - [A drain never tried the split that would fit](bug-a-drain-never-tried-a-smaller-split.md)
 - [A drain of large registers dropped packets](bug-a-snapshot-of-registers-dropped-packets.md)
 - [A drain or a crash raised a version's bytes](bug-a-move-raised-the-bytes.md)
+- [A drain that was slow to fail took all the planner's time](bug-a-slow-claim-took-all-the-planners-time.md)
 - [A drain to another machine refilled a meter](bug-a-moved-meter-was-refilled.md)
 - [A drain took a switch that a starting change counted on](bug-a-drain-beside-a-starting-change.md)
 - [A drain with no fault changed a register, some time after a partition](bug-drain-changes-register.md)
@@ -355,6 +357,7 @@ Some of these name a part that is still open.
 - [An edit whose caller gave up took rows that it could not hold](bug-a-cancelled-edit-took-a-misfit.md)
 - [An edit with keep_entries reverted a value set](bug-an-edit-reverted-a-value-set.md)
 - [An edit with no presets zeroed a preset register](bug-edit-forgets-presets.md)
+- [An empty switch was taken although its twin had died](bug-an-empty-switch-was-taken-though-its-twin-had-died.md)
 - [An idle node that fell silent stopped edits, drains, writes and counts](bug-an-idle-silent-node-stopped-everything.md)
 - [An idle rack's death counted delivered packets as lost](bug-an-idle-racks-death-counted-delivered-packets.md)
 - [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)
@@ -394,6 +397,7 @@ Some of these name a part that is still open.
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Digests were lost while a new leader was not yet ready to fetch them](bug-digests-aged-while-no-leader-fetched-them.md)
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
+- [Each new leader had a drain stand back for repairs again](bug-new-leaders-kept-a-drain-standing-back.md)
 - [Earlier drops hid the packets that a restore lost](bug-earlier-drops-hid-what-a-restore-lost.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
 - [Egress never ran for a copy to port 511](bug-egress-never-ran-for-a-copy-to-port-511.md)
@@ -409,6 +413,7 @@ Some of these name a part that is still open.
 - [Listing entries silenced the leader](bug-listing-groups-silenced-the-leader.md)
 - [Many skips made segments that could not be loaded](bug-many-skips-made-unloadable-segments.md)
 - [Narrowing a tenant's VNIs opened its ports to strangers](bug-senders-followed-the-range.md)
+- [New routes came faster than old ones closed](bug-routes-came-faster-than-they-closed.md)
 - [Nothing restarted an orchestrator that hung](bug-a-hung-orchestrator-stayed-hung.md)
 - [Old counts were shown as fresh](bug-old-counts-are-shown-as-fresh.md)
 - [Old deletes removed a new version's own rows](bug-old-deletes-removed-new-rows.md)
@@ -441,6 +446,7 @@ Some of these name a part that is still open.
 - [Packets that waited on a switch were passed by later ones](bug-a-fence-in-a-flip-reorders-a-flow.md)
 - [Packets waited on a switch that had no way on, and were lost there](bug-packets-waited-on-a-switch-with-no-way-on.md)
 - [Packets were lost that were sent after a cut had healed](bug-packets-were-lost-after-a-healing.md)
+- [Placers took every core of a small machine, mostly in vain](bug-placers-took-every-core.md)
 - [Reading a large register killed both its switches](bug-large-register-kills-switches.md)
 - [Reading or setting many counters silenced the leader](bug-many-counters-silenced-the-leader.md)
 - [Refusals were falsely proven](bug-false-proofs.md)

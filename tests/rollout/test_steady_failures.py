@@ -1,10 +1,12 @@
 """Repairs go first, but a stream of them does not hold up edits and drains for good."""
 
 import itertools
+from dataclasses import replace
 
-from tasuki.rollout import hosts_of
+from tasuki.rollout import DEFAULT_POLICY, hosts_of
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_drains_end import ask_for, progress_of
+from tests.simulator.control import Leader
 
 
 def keep_failing(cluster: Scenario, name: str, until_s: float) -> None:
@@ -37,3 +39,15 @@ def test_an_edit_and_a_drain_end_although_another_deployment_is_always_being_rep
     cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=16)
     ask_for(cluster, "m", hosts_of(cluster.situation, cluster.deployment("b"))[:1])
     cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=26)
+
+
+def test_a_drain_ends_although_no_leader_lasts_for_as_long_as_repairs_have_the_right_of_way():
+    cluster = Scenario(small_clos(pods=3, spines=4), replace(DEFAULT_POLICY, stalled_after_s=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    keep_failing(cluster, "a", cluster.now_s + 60)
+    cluster.wait(3)
+    ask_for(cluster, "m", ["pod2-agg0"])
+    for _ in range(5):
+        cluster.leader = Leader(cluster)
+        cluster.wait(3)
+    assert progress_of(cluster, "m").state == "ready"

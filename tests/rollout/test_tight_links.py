@@ -139,3 +139,16 @@ def test_two_spares_that_a_failure_has_delayed_do_not_wait_for_each_others_switc
 @pytest.mark.xfail(reason="The rehearsal moves only the traffic that a drain or a flip itself must move.")
 def test_no_edit_is_refused_that_an_exhaustive_search_can_place():
     assert ("edit", "needless") not in needless.play(62)
+
+
+def test_a_detour_is_not_left_while_the_routes_before_it_are_still_closing():
+    """Each further set of routes would lengthen the line in which packets wait for earlier ones."""
+    cluster = with_a_deep_queue(12)
+    cluster.change(intent.request_maintenance, "m", ("m",), "operator", allow_drops=False)
+    idle(cluster, 1)
+    detour = cluster.leader.state.current("a")
+    cluster.change(intent.end_maintenance, "m", "operator")
+    idle(cluster, 7)
+    assert cluster.leader.state.generations_of("a")[-1].number == detour.number
+    idle(cluster, 5)
+    assert "m" in cluster.leader.state.current("a").routing.carrying

@@ -1,5 +1,6 @@
 """No clock and no worker can keep a request from its answer, or an edit from going live."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tasuki.errors import UnavailableError
 from tasuki.rollout import DEFAULT_POLICY, Receipt, RouteBatch, SteadyClock, intent, reconciler
 from tests.rollout.scenario import Scenario
+from tests.rollout.test_full_links import with_a_thin_detour
 from tests.rollout.test_slow_workers import SlowJobs, is_a_rehearsal
 from tests.simulator.control import Leader
 
@@ -70,3 +72,53 @@ def test_an_edit_that_fits_gets_through_a_slow_leader_if_it_is_sent_again():
     leader.carry_out = slowly
     build = cluster.build("a", "x")
     assert any(isinstance(cluster.answer(cluster.send_version("a", build)), Receipt) for _ in range(3))
+
+
+def delay_jobs(cluster: Scenario, seconds: float, is_slow: Callable[[object], bool]) -> None:
+    carry_out = cluster.leader.carry_out
+
+    def slowly(output: reconciler.Output) -> None:
+        if isinstance(output, reconciler.Solve) and is_slow(output.job):
+            cluster.after(seconds, lambda: carry_out(output))
+        else:
+            carry_out(output)
+
+    cluster.leader.carry_out = slowly
+
+
+def goes_round_m(job: object) -> bool:
+    return isinstance(job, RouteBatch) and any("m" in each.outage.draining for each in job.jobs)
+
+
+def test_a_drain_that_is_slow_to_fail_is_not_tried_again_and_again_while_edits_wait():
+    cluster = with_a_thin_detour()
+    delay_jobs(cluster, 2, goes_round_m)
+    cluster.change(intent.request_maintenance, "m", ("m",), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.leader.state.node("m").blocked)
+    began_s = cluster.now_s
+    for number in range(10):
+        assert cluster.submit("a", "x", blocks=9, copies=1, entries=str(number)) is None
+        cluster.until(lambda: cluster.deployment("a").live_version == cluster.deployment("a").version)
+    assert cluster.now_s < began_s + 10
+
+
+@pytest.mark.xfail(reason="What was worked out for an edit is kept in its leader's memory.", strict=True)
+def test_an_edit_gets_through_leaders_that_each_last_for_half_of_its_work():
+    """Splitting, placing and rehearsing each take a second, and its client sends it to each new leader."""
+    cluster = Scenario()
+    build = cluster.build("a", "x")
+    for _ in range(6):
+        cluster.leader = Leader(cluster)
+        delay_jobs(cluster, 1, lambda job: True)
+        cluster.send_version("a", build)
+        cluster.wait(1.5)
+    assert cluster.leader.state.deployments
+
+
+def test_an_edit_does_not_wait_for_the_next_slow_claim_after_one_that_was_dropped():
+    cluster = with_a_thin_detour()
+    slow = SlowJobs(cluster, goes_round_m)
+    cluster.change(intent.request_maintenance, "m", ("m",), "operator", allow_drops=False)
+    cluster.until(lambda: slow.held)
+    assert cluster.submit("a", "x", blocks=9, copies=1, entries="new") is None
+    cluster.until(lambda: cluster.leader.state.pending("a"), within_s=1)

@@ -3,6 +3,7 @@
 from dataclasses import replace
 from types import SimpleNamespace
 
+import pytest
 from structlog.testing import capture_logs
 
 from tasuki.emulator.device.replicas import Replicas
@@ -101,3 +102,11 @@ def test_a_first_write_does_not_wait_for_routes_that_a_busy_switch_has_yet_to_ta
     cluster.leader.write("a", {("repeated", 0): 1})
     cluster.until(lambda: not cluster.leader.asked, within_s=5)
     assert feeding.lagging == [untaken.number]
+
+
+@pytest.mark.xfail(reason="New routes wait for a write that their hosts cannot apply.", strict=True)
+def test_a_switch_that_only_forwards_its_packets_is_drained():
+    cluster = with_a_write_that_fails()
+    current = cluster.leader.state.current("a")
+    ask_for(cluster, "m", [min(name for name in current.routing.carrying if "spine" in name)])
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=10)

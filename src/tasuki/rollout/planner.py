@@ -45,22 +45,29 @@ def step(given: Situation) -> Procedure[State]:
     for deployment in situation.in_focus():
         with situation.containing_faults(deployment.id):
             generations.advance(situation, deployment)
-    switches.advance(situation)
+    # A repair may need a switch that is empty, and cannot recall one that is being loaded or is granted.
+    has_failures = bool(situation.observed.down or situation.observed.troubled)
+    switches.advance(situation, may_take=not has_failures)
     upkeep.forget_what_is_unstuck(situation)
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
     has_news = _has_urgent_news(given, situation.state)
     repairs = {name: need for name, need in _needs(situation, only_repairs=True) if need is Need.REPAIR}
     yield from routes.renew(situation, repairs)
+    if has_failures:
+        switches.advance(situation)
     buffering.sweep(situation)
     gives_way = _gives_way(situation, has_laid_repairs=bool(repairs))
     if not (has_news or gives_way or restarts.awaiting_a_rack(situation)):
-        situation = yield from switches.claim(situation)
-        switches.advance(situation)
+        # What has become possible during one slow step is not kept waiting for the claims of the next.
+        if not situation.memory.are_claims_put_off:
+            situation = yield from switches.claim(situation)
+            switches.advance(situation)
         # Somebody waits for a flip, and nobody for better routes.
         needs = sorted(_needs(situation), key=lambda each: not _is_awaited(situation.state, each[0]))
         yield from routes.renew(situation, dict(needs[: given.policy.renewals_in_a_step]))
-        situation.memory.giving_way_since_s = None
+        if not situation.memory.are_claims_put_off:
+            situation.memory.giving_way_since_s = None
 
     _forget(situation)
     with situation.containing_faults(None):
@@ -193,7 +200,10 @@ def _gives_way(situation: Situation, *, has_laid_repairs: bool) -> bool:
         return False
     if memory.giving_way_since_s is None:
         memory.giving_way_since_s = situation.now_s
-    return has_laid_repairs or situation.now_s < memory.giving_way_since_s + situation.policy.right_of_way_s
+    # Each new leader begins that wait afresh, and may not last for as long.
+    policy = situation.policy
+    wait_s = policy.retry_drain_s if switches.is_a_drain_overdue(situation) else policy.right_of_way_s
+    return has_laid_repairs or situation.now_s < memory.giving_way_since_s + wait_s
 
 
 def _is_repairing(situation: Situation) -> bool:

@@ -140,7 +140,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         if is_awaited and node.pipeline.number > current.number:
             return True
     back = rest.what_is_back(situation, current)
-    if not back:
+    if not back or (_is_slow_to_close(situation, current) and not harm(NO_ROUTES, current.routing)):
         return False
     if _is_flawed(current.routing, release) or current.borrows_from:
         return True
@@ -152,6 +152,19 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         if lacks_backup and not back.isdisjoint(uplinks):
             return True
     return situation.now_s > current.created_s + situation.policy.detour_lasts_s
+
+
+def _is_slow_to_close(situation: Situation, current: Generation) -> bool:
+    """Say whether a deployment's earlier routes are still closing, with no failure to keep them.
+
+    Its packets meet registers and ports behind those of all earlier routes. If new ones came faster than old
+    ones close, that line would only grow.
+    """
+    if situation.now_s > current.created_s + situation.policy.wait_for_closing_s:
+        return False
+    generations = situation.state.generations_of(current.deployment)
+    closing = [each for each in generations if each.stage is Stage.COMMITTED and each is not current]
+    return bool(closing) and not any(is_hit(situation, each) for each in closing)
 
 
 def _is_flawed(routing: Routing, release: Release) -> bool:

@@ -40,8 +40,8 @@ from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, 
 # Switches that are out of service, or on their way
 
 
-def advance(situation: Situation) -> None:
-    """Move on the switches that have already begun to drain."""
+def advance(situation: Situation, *, may_take: bool = True) -> None:
+    """Move on the switches that have begun to drain. Empty ones stay, unless it `may_take` those."""
     state = situation.state
     if not state.nodes.out_of_service:
         return
@@ -64,7 +64,7 @@ def advance(situation: Situation) -> None:
             situation.transition(switch, Cause.RELEASED)
             continue
         if switch in maintained:
-            if switch not in maybe_needed and _is_empty(situation, switch):
+            if may_take and switch not in maybe_needed and _is_empty(situation, switch):
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
             continue
@@ -73,7 +73,7 @@ def advance(situation: Situation) -> None:
         is_to_be_loaded = switch in to_collect or _lacks_a_segment(situation, switch, worthwhile)
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
-        elif _is_empty(situation, switch):
+        elif may_take and _is_empty(situation, switch):
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
 
 
@@ -318,6 +318,20 @@ def _end_recalls(situation: Situation, wanted: Wanted) -> None:
         allows_drops_again = recalled[switch] == "no_path" and switch not in for_flows
         if switch in done or allows_drops_again or switch not in state.requested():
             situation.update_node(switch, recalled=())
+
+
+def is_a_drain_overdue(situation: Situation) -> bool:
+    """Say whether a switch that was asked for long ago waits only to be claimed, perhaps with drops."""
+    state, long_ago_s = situation.state, situation.now_s - situation.policy.stalled_after_s
+    overdue: set[str] = set()
+    for request in state.maintenance.values():
+        overruled = ("no_path", "copies") if request.allow_drops else ()
+        for switch in filter(
+            situation.in_service, request.switches if request.created_s < long_ago_s else ()
+        ):
+            if all(reason.code in overruled for reason in state.node(switch).blocked):
+                overdue.add(switch)
+    return bool(overdue) and not overdue.isdisjoint(_ready_to_drain(situation))
 
 
 def _ready_to_drain(situation: Situation) -> list[str]:
