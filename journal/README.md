@@ -123,6 +123,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)
 - [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
+- [One tenant's idle counters slow everyone's edits](bug-idle-counters-slow-every-edit.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
@@ -352,6 +353,7 @@ Some of these name a part that is still open.
 - [An edit that kept a register, but no longer used it, erased it](bug-an-unused-register-was-erased.md)
 - [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
 - [An edit that moved the CPU port lost packet-ins](bug-a-moved-cpu-port-lost-packet-ins.md)
+- [An edit that needed a switch which had just failed got 409](bug-a-failure-got-an-edit-refused-too-soon.md)
 - [An edit that resized a meter refilled its buckets](bug-a-resized-meter-is-refilled.md)
 - [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
 - [An edit whose caller gave up took rows that it could not hold](bug-a-cancelled-edit-took-a-misfit.md)

@@ -66,6 +66,16 @@ def test_a_switch_that_is_down_for_a_moment_delays_a_version_that_needs_it():
     assert cluster.submit("b", "x", blocks=9) is None
 
 
+def test_a_version_whose_switch_is_not_back_in_time_is_told_to_try_again_and_is_then_refused():
+    cluster = three_hosts()
+    spare = min({*"fgh"} - cluster.leader.state.target(cluster.deployment("a")).switches)
+    cluster.fail_node(spare, "kill", 60)
+    cluster.wait(2)
+    answer = cluster.answer(cluster.send_version("b", cluster.build("b", "x", blocks=9)))
+    assert isinstance(answer, UnavailableError)
+    assert cluster.submit("b", "x", blocks=9).reasons
+
+
 def test_a_version_whose_room_is_not_released_in_time_is_told_to_try_again():
     cluster = three_hosts()
     cluster.submit("a", "y", blocks=9, copies=1)

@@ -1,9 +1,20 @@
 """What goes on while a worker is busy, and what becomes of its answer if things have changed meanwhile."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from tasuki.fabric import Refusal
-from tasuki.rollout import AdminState, Receipt, RouteBatch, SituationJob, candidates, planner, reconciler
+from tasuki.rollout import (
+    DEFAULT_POLICY,
+    AdminState,
+    Receipt,
+    RouteBatch,
+    SituationJob,
+    admission,
+    candidates,
+    planner,
+    reconciler,
+)
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain
@@ -114,3 +125,29 @@ def test_an_edit_keeps_the_planner_busy_with_no_other_deployment():
     assert not planner.changing(cluster.situation)
     cluster.submit("b", "x", racks=(-1, -2), entries="new")
     assert planner.changing(cluster.situation) == {"b"}
+
+
+def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has_lost_its_room():
+    links = " ".join(f"w{switch}99 {switch}e99" for switch in "pqrst")
+    policy = replace(DEFAULT_POLICY, placers=1, races_before_favour=1)
+    cluster = Scenario(fabric(links, "pqrst", from_rack="w", to_rack="e"), policy)
+
+    def is_a_placement(job: object) -> bool:
+        return isinstance(job, SituationJob) and job.work.func is admission.find_placement
+
+    def send(name: str) -> int:
+        return cluster.send_version(name, cluster.build(name, "x", blocks=9, copies=1))
+
+    rehearsals, tickets = SlowJobs(cluster, is_a_rehearsal), [send("a")]
+    cluster.until(lambda: rehearsals.held)
+    build = cluster.build("d", "x", blocks=9, copies=1)
+    cluster.acknowledge("d", build, cluster.propose("d", build))
+    placements = SlowJobs(cluster, is_a_placement)
+    tickets += [send("b"), send("c")]
+    cluster.until(lambda: placements.held)
+    rehearsals.finish()
+    cluster.wait(0.5)
+    for _ in "bca":
+        placements._carry_out(placements.held.pop())
+        cluster.wait(0.3)
+    assert all(isinstance(cluster.leader.answers.get(ticket), Receipt) for ticket in tickets)

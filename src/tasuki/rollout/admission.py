@@ -474,6 +474,7 @@ class Admission:
     ) -> Procedure[State | Refusal]:
         """Take the placement that fits at rest as soon as its room is free. Failing that, place at rest."""
         deciding = partial(_decide_on, placing.decide, planned)
+        awaited = rest.just_failed(self._now()) & planned.route_entries.keys()
 
         def is_free() -> bool:
             return all(map(self._now().up, planned.hosts())) and isinstance(deciding(self._now()), State)
@@ -485,7 +486,9 @@ class Admission:
                 return outcome
         yield from rest.until_free(self._now, deadline_s, stalled=placing.stalled)
         outcome = yield from self._place_in_turn(placing)
-        if isinstance(outcome, Refusal) and placing.move is None and not rest.is_at_rest(self._now()):
+        # A switch is given up, and the fabric then counts as at rest, sooner than an edit stops waiting.
+        is_final = rest.is_at_rest(self._now()) and all(map(self._now().up, awaited))
+        if isinstance(outcome, Refusal) and placing.move is None and not is_final:
             raise UnavailableError(f"The room for {placing.chain.name} is not free yet. Try again shortly.")
         return outcome
 
@@ -536,7 +539,11 @@ class Admission:
 
     def _ask_placer(self, placing: _Placing, search: Search) -> Procedure[Placement | Refusal]:
         """Place beside the candidates, and again if room was lacking for one that came to nothing."""
-        is_favoured = not placing.dry and search.races_lost >= self._now().policy.races_before_favour
+        policy = self._now().policy
+        # With one placer they take turns anyway. To stand back would only let the next want the same room.
+        is_favoured = (
+            not placing.dry and search.races_lost >= policy.races_before_favour and policy.placers > 1
+        )
         for is_last_try in (False, False, True):
             attempt = self._place_once(placing, search, sees_rivals=not (placing.dry or is_last_try))
             placement, rivals = yield from self._races.favour(attempt) if is_favoured else attempt

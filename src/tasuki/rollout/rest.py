@@ -37,7 +37,7 @@ def is_at_rest(situation: Situation, *, stalled: str | None = None) -> bool:
 
     The rollout of a deployment that is known to be `stalled` is not expected to end.
     """
-    if _just_failed(situation):
+    if just_failed(situation):
         return False
     deployments = [each for each in situation.state.deployments.values() if each.id != stalled]
     return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
@@ -63,7 +63,7 @@ def flips_awaiting_rest(situation: Situation) -> set[str]:
 def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
     """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
     situation = given.draft()
-    if returning := _just_failed(given):
+    if returning := just_failed(given):
         down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
         situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
     state = situation.state
@@ -138,7 +138,7 @@ class RightOfWay:
         yield from until(lambda: not self._line or self._now().now_s >= deadline_s)
 
 
-def _just_failed(situation: Situation) -> set[str]:
+def just_failed(situation: Situation) -> set[str]:
     """Return the switches that are down, and have not been for long enough to be given up."""
     down = situation.observed.down.keys() & situation.fabric.switches.keys()
     return (down & situation.observed.reports.keys()) - situation.switches_to_avoid()
