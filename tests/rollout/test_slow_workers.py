@@ -128,9 +128,10 @@ def test_an_edit_keeps_the_planner_busy_with_no_other_deployment():
 
 
 def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has_lost_its_room():
-    links = " ".join(f"w{switch}99 {switch}e99" for switch in "pqrst")
+    """Each host is further off than the last, so all want the same one."""
+    links = "we99 wp99 wf99 fq99 fg99 gr99 gh99 hs99"
     policy = replace(DEFAULT_POLICY, placers=1, races_before_favour=1)
-    cluster = Scenario(fabric(links, "pqrst", from_rack="w", to_rack="e"), policy)
+    cluster = Scenario(fabric(links, "pqrs", from_rack="w", to_rack="e"), policy)
 
     def is_a_placement(job: object) -> bool:
         return isinstance(job, SituationJob) and job.work.func is admission.find_placement
@@ -141,13 +142,16 @@ def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has
     rehearsals, tickets = SlowJobs(cluster, is_a_rehearsal), [send("a")]
     cluster.until(lambda: rehearsals.held)
     build = cluster.build("d", "x", blocks=9, copies=1)
-    cluster.acknowledge("d", build, cluster.propose("d", build))
+    [candidate] = rehearsals.held[0].job.work.args
+    elsewhere = frozenset(cluster.fabric.switches) - candidate.release.switches
+    cluster.acknowledge("d", build, cluster.propose("d", build, elsewhere))
     placements = SlowJobs(cluster, is_a_placement)
     tickets += [send("b"), send("c")]
     cluster.until(lambda: placements.held)
     rehearsals.finish()
     cluster.wait(0.5)
-    for _ in "bca":
+    for _ in range(3):
+        cluster.until(lambda: placements.held, within_s=5)
         placements._carry_out(placements.held.pop())
         cluster.wait(0.3)
     assert all(isinstance(cluster.leader.answers.get(ticket), Receipt) for ticket in tickets)
