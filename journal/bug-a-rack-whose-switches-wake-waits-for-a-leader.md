@@ -5,8 +5,12 @@ while there was no leader. Packets waited for up to 19 s, and then arrived. A pa
 
 **Cause.** The last routes leave silent switches out. Flows with no other path are buffered for the next routes, which only a leader lays.
 
+In seed 9 of the simulator's `--paths`, a developer saw them dropped instead. That rack had been cut off while its deployment had no copy,
+and its routes of that time buffer nothing.
+
 **Fix.** None tried. The routes would have to keep a path through a silent switch, as an invitation does for an endpoint.
 
-**Test.** `test_a_rack_whose_switches_wake_carries_traffic_with_no_leader` in `tests/rollout/test_returning.py` is expected to fail.
+**Test.** `test_a_rack_whose_switches_wake_carries_traffic_with_no_leader` in `tests/rollout/test_returning.py` is expected to fail,
+and so are the next test and that seed.
 
 **Cost.** None.

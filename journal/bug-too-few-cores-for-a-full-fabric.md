@@ -9,9 +9,15 @@ drain was undecided after a minute. On the Clos, three drains were.
 took up to 20 s. Each new leader also splits and places every waiting edit again. The drains of the Clos each met two or more changes of
 leader or of controller, and were not traced further.
 
-**Fix.** Only of the work that was thrown away by one leader: [at a request's deadline](bug-a-slow-leader-never-finishes-an-edit.md), and
-[in races for room](bug-a-placement-lost-every-race.md). It was not run on more cores.
+**Fix.** Later, of [slow claims](bug-a-slow-claim-took-all-the-planners-time.md), [too many placers](bug-placers-took-every-core.md),
+[routes that queued up](bug-routes-came-faster-than-they-closed.md) and [a drain that stood back](bug-new-leaders-kept-a-drain-standing-back.md). With
+those, one run of the Clos had no fault. Two of the WAN had 9 each, against 18 before: versions that took 60 to 92 s, drains undecided after a minute
+in which there was often no leader, counts of packets that were seconds late, and in one run two edits with no answer. The cores are still full. Each set
+of routes spans half the fabric, and takes 5 to 10 s to close there.
 
-**Test.** None. It takes a whole cluster and six minutes.
+Before, only of the work that was thrown away by one leader: [at a request's deadline](bug-a-slow-leader-never-finishes-an-edit.md), and
+[in races for room](bug-a-placement-lost-every-race.md). 
+
+**Test.** `test_an_edit_gets_through_leaders…` in `tests/rollout/test_time.py` is expected to fail. The rest takes a whole cluster and six minutes.
 
 **Cost.** None.

@@ -105,6 +105,25 @@ def test_a_rack_whose_switches_wake_carries_traffic_with_no_leader():
     assert all(packet.delivered for packet in wake_with_no_leader(cluster, nodes, sending_s=2))
 
 
+@pytest.mark.xfail(reason="It still has the routes of a time when its flows had no path.", strict=True)
+def test_a_rack_that_missed_a_rebuild_loses_no_packet_when_it_wakes_with_no_leader():
+    cluster = Scenario(small_clos(pods=3, racks=3))
+    rack = min(cluster.fabric.endpoints)
+    nodes = [rack, *cluster.fabric.endpoints[rack].switches]
+    build = cluster.build("a", "x", racks=(0, 0), copies=1)
+    cluster.acknowledge("a", build, placement := cluster.propose("a", build, frozenset(nodes)))
+    cluster.settle()
+    cluster.fail_node(min(placement.hosts()), "kill", 1000)
+    cluster.wait(3)
+    for name in nodes:
+        cluster.wiring.processes[name].paused = True
+    cluster.until(lambda: all(cluster.leader.state.current("a").hosts))
+    sent = wake_with_no_leader(cluster, nodes, sending_s=2)
+    cluster.has_election = True
+    cluster.wait(10)
+    assert all(packet.delivered for packet in sent)
+
+
 @each_end
 def test_packets_for_a_rack_whose_switches_wake_outlast_any_time_with_no_leader(rack):
     cluster, nodes = cluster_with_silent_uplinks(rack)
