@@ -11,6 +11,6 @@ and its routes of that time buffer nothing.
 **Fix.** None tried. The routes would have to keep a path through a silent switch, as an invitation does for an endpoint.
 
 **Test.** `test_a_rack_whose_switches_wake_carries_traffic_with_no_leader` in `tests/rollout/test_returning.py` is expected to fail,
-and so are the next test and that seed.
+and so is the next. That seed passes now, with another history.
 
 **Cost.** None.
