@@ -49,6 +49,7 @@ from tasuki.rollout import (
     SituationJob,
     State,
     SteadyClock,
+    WaitForDrops,
     has_overdue_drops,
     reconciler,
 )
@@ -146,6 +147,7 @@ class Leader:
         self._freshness = Freshness(
             time.monotonic(), self.fleet.heard_until_s, self._damage, stored_age_s=self._stored_age_s
         )
+        self._wait_for_drops = WaitForDrops()
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
@@ -204,7 +206,8 @@ class Leader:
 
     def _is_behind(self, now_s: float, *, allow_stale: bool) -> bool:
         is_behind = self._freshness.is_behind(now_s, allow_stale=allow_stale)
-        return is_behind or has_overdue_drops(self.situation())
+        is_overdue = has_overdue_drops(self.situation())
+        return self._wait_for_drops.withholds(now_s, is_behind=is_behind, is_overdue=is_overdue)
 
     def deaf_s(self) -> float:
         """Say for how long the nodes' counts have not been getting into the store."""

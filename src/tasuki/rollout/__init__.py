@@ -30,7 +30,13 @@ from tasuki.rollout.accounts import packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.buffering import buffers_begun_packets
 from tasuki.rollout.clock import SteadyClock
-from tasuki.rollout.freshness import Freshness, has_overdue_drops, stale_counts_s, stale_ownerless_counts_s
+from tasuki.rollout.freshness import (
+    Freshness,
+    WaitForDrops,
+    has_overdue_drops,
+    stale_counts_s,
+    stale_ownerless_counts_s,
+)
 from tasuki.rollout.generations import admits_packets, still_carrying
 from tasuki.rollout.jobs import (
     CallJob,
@@ -123,6 +129,7 @@ __all__ = [
     "Tenant",
     "Totals",
     "Version",
+    "WaitForDrops",
     "add_cells",
     "admits_packets",
     "buffers_begun_packets",

@@ -492,7 +492,7 @@ def sweep(situation: Situation) -> None:
     orders: dict[str, dict[str, int]] = defaultdict(dict)
     for (node, deployment), every_s in intervals_s.items():
         last = earlier.get((node, deployment))
-        standing = _next_sweep(situation, last, every_s, _buffered_since_s(situation, deployment))
+        standing = _next_sweep(situation, last, every_s)
         if last and (last.has_dropped or 0 < last.order <= situation.observed.reports[node].revision):
             standing = dataclasses.replace(standing, has_dropped=True)
         latest[node, deployment], orders[node][deployment] = standing, standing.order
@@ -501,11 +501,6 @@ def sweep(situation: Situation) -> None:
             situation.update_node(node, sweeps=orders[node])
     situation.memory.sweeps = latest
     _note_backlogs(situation, doubtful)
-
-
-def _buffered_since_s(situation: Situation, deployment: str) -> float:
-    backlog = situation.memory.backlogs.get(deployment)
-    return backlog.since_s if backlog else situation.now_s
 
 
 def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None:
@@ -518,7 +513,6 @@ def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None
     undecided = {place[1] for place in doubtful if not sweeps[place].has_dropped}
     swept = {deployment for (_, deployment), each in sweeps.items() if each.has_dropped}
     for deployment in {deployment for _, deployment in sweeps}:
-        since_s = _buffered_since_s(situation, deployment)
         if earlier := situation.memory.backlogs.get(deployment):
             held_up_s = earlier.held_up_s
         else:
@@ -527,24 +521,22 @@ def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None
                 dates_s.get(each.number, now_s) for each in situation.state.generations_of(deployment)
             )
         if deployment in swept - undecided:
-            since_s = held_up_s = max(since_s, now_s - policy.sweep_for_silent_every_s)
-        backlogs[deployment] = Backlog(since_s, held_up_s, now_s, deployment in undecided)
+            held_up_s = max(held_up_s, now_s - policy.sweep_for_silent_every_s)
+        backlogs[deployment] = Backlog(held_up_s, now_s, deployment in undecided)
     situation.memory.backlogs = backlogs
 
 
-def _next_sweep(situation: Situation, last: Sweep | None, every_s: float, buffered_since_s: float) -> Sweep:
+def _next_sweep(situation: Situation, last: Sweep | None, every_s: float) -> Sweep:
     """Return the sweep that stands after this step.
 
     The first only finds the packets, and goes out at once. So the time that it takes to learn that they have
-    no path counts towards their wait, on this node or an earlier one. It also replaces any order that an
-    earlier leader has left.
+    no path counts towards their wait. It also replaces any order that an earlier leader has left.
     """
     policy, now_s = situation.policy, situation.now_s
     if last is None:
         return Sweep(-situation.state.next_serial(), now_s, is_first=True)
     if last.is_first and every_s < policy.sweep_every_s:
-        waited_until_s = buffered_since_s + policy.first_sweep_for_silent_s
-        due_s = max(waited_until_s, now_s + policy.probes_answered_within_s)
+        due_s = max(last.at_s + policy.first_sweep_for_silent_s, now_s + policy.probes_answered_within_s)
         return Sweep(last.order, due_s - every_s)
     if now_s < last.at_s + every_s:
         return last

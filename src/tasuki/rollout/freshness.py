@@ -95,6 +95,21 @@ def has_overdue_drops(situation: Situation) -> bool:
     return False
 
 
+class WaitForDrops:
+    """Lets a read through now and then, or one deployment's wait after another's would hide all counts."""
+
+    def __init__(self, policy: Policy = DEFAULT_POLICY) -> None:
+        self._policy = policy
+        self._withheld_since_s = math.inf
+
+    def withholds(self, now_s: float, *, is_behind: bool, is_overdue: bool) -> bool:
+        """`is_behind` is for any other cause. Its time counts too."""
+        since_s = min(self._withheld_since_s, now_s)
+        withholds = is_behind or (is_overdue and now_s < since_s + self._policy.show_counts_every_s)
+        self._withheld_since_s = since_s if withholds else math.inf
+        return withholds
+
+
 def stale_ownerless_counts_s(situation: Situation) -> float | None:
     """Say the same of the drops that are no deployment's. Any rack that is silent may be counting those."""
     observed, within_s, missing_s = situation.observed, situation.policy.counts_within_s, None

@@ -196,6 +196,8 @@ class Policy:
     """Noticing that a node has frozen takes 1.5 s, and a sum of counts is shown for 0.25 s."""
     longest_wait_for_a_sweep_s: float = 4.0
     """Reads wait this long at most for buffered packets to be dropped, or to get a path."""
+    show_counts_every_s: float = 3.0
+    """For the sake of such packets, no counts are withheld for longer than this on end."""
     longest_catch_up_s: float = 15.0
     """After that, a status that says that its counts are stale is better than none at all."""
 

@@ -306,13 +306,11 @@ class Sweep:
 
 @dataclass(frozen=True, slots=True)
 class Backlog:
-    """Since when a deployment has had packets buffered, on one node or another, and when it last had.
+    """Since when a deployment has had packets held up, on one node or another, and when it last had.
 
     It is `undecided` while some may well have no path, and no sweep has dropped any of those yet.
-    They were held up earlier than they were buffered, if they have waited for backups.
     """
 
-    since_s: float
     held_up_s: float
     seen_s: float
     is_undecided: bool
