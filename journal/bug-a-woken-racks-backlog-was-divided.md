@@ -7,6 +7,8 @@ When the hop came, the older entry's packets went first.
 
 **Fix.** An old `Ingress` keeps all its packets while the new one could only buffer them.
 
+**What is left.** The same case still reordered a flow in 3 of 24 wakings, with a few new packets ahead of the backlog's end. That is untraced, and no rig has shown it.
+
 **Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` in `tests/forwarding/test_order.py`.
 
 **Cost.** Such packets keep their generation open until a hop returns or a leader resumes them.

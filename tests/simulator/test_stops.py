@@ -15,3 +15,8 @@ def test_every_promise_holds_and_every_deployment_comes_back(first):
         except Exception as error:
             error.add_note(f"Replay it with: python -m tests.simulator --stops --replay {seed}")
             raise
+
+
+@pytest.mark.xfail(reason="One packet is in no count of its deployment after a restore.")
+def test_a_restore_amid_failures_leaves_no_packet_uncounted():
+    StoppingWorld.of(3500013).run()
