@@ -7,7 +7,8 @@ When the hop came, the older entry's packets went first.
 
 **Fix.** An old `Ingress` keeps all its packets while the new one could only buffer them.
 
-**What is left.** The same case still reordered a flow in 3 of 24 wakings, with a few new packets ahead of the backlog's end. That is untraced, and no rig has shown it.
+**What is left.** The same case still reordered a flow in 3 of 24 wakings, which is no less often. Once, again, just one turn was passed. So this was one cause of several.
+By reading, a turn that has entered the new `Ingress` and comes back from a dying link is buffered there, and the old `Ingress`'s later packets then go first. No rig has shown that.
 
 **Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` in `tests/forwarding/test_order.py`.
 
