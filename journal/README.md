@@ -428,6 +428,7 @@ Some of these name a part that is still open.
 - [One SIGTERM just after `tasuki upgrade` skipped the planned stop](bug-signal-after-upgrade.md)
 - [One bad update in a large batch hung the leader](bug-one-bad-update-hung-the-leader.md)
 - [One crash emptied a register while its standby was being reprogrammed](bug-crash-beside-reprogramming-empties-register.md)
+- [One crash refilled a meter that had no standby](bug-a-crash-refilled-a-meter-with-no-standby.md)
 - [One damaged etcd disk of three kept the cluster from starting](bug-damaged-etcd-disk.md)
 - [One dead spine stopped a rack's traffic to itself](bug-a-dead-spine-stopped-a-racks-own-traffic.md)
 - [One deployment's flood took all of a node's buffer](bug-one-flood-took-all-of-a-buffer.md)

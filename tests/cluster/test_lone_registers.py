@@ -6,6 +6,9 @@ import signal
 
 from tasuki.errors import UnavailableError
 from tests.cluster.test_old_state import FRAME
+from tests.p4runtime.test_externs import row_colours
+from tests.p4runtime.test_leader_changes import deployed
+from tests.support import externs
 from tests.support.cluster import deployment, running_rig
 from tests.support.store import stored_state
 from tests.support.waiting import eventually
@@ -37,6 +40,22 @@ def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
         rig.cluster.start(owner)
         eventually(lambda: rig.client.deployment("app").register_losses)
         eventually(lambda: cells_of(rig, "app") == {3: 7})
+
+
+def test_so_do_the_buckets_of_its_meters(tmp_path):
+    with running_rig(tmp_path) as rig, contextlib.ExitStack() as stack:
+        rows = [externs.host(1, meter_config=externs.bursts(1, 1))]
+        switch = deployed(rig, stack, copies=1, entries={"table_entries": rows}, **externs.KEYS)
+        assert row_colours(switch, 1, 1) == [externs.GREEN]
+        eventually(lambda: stored_state(rig).saved_cells)
+        state = stored_state(rig)
+        [buckets] = state.saved_cells
+        (owner,) = state.current(state.named(switch.name).id).routing.holders[buckets]
+        rig.cluster.stop(owner)
+        rig.cluster.start(owner)
+        eventually(lambda: rig.client.deployment(switch.name).register_losses)
+        eventually(lambda: cells_of(rig, switch.name) is not None)  # With no copy, a packet has no path.
+        assert row_colours(switch, 1, 1) == [externs.RED]
 
 
 def test_a_register_keeps_its_cells_through_a_version_that_only_declares_it(tmp_path):

@@ -20,7 +20,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import Export, Import, Page, Phase, Run
-from tasuki.p4 import is_added
+from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
 from tasuki.rollout.accounts import book_lost_registers
 from tasuki.rollout.situation import Situation, in_words
@@ -421,7 +421,9 @@ def _unused(state: State, generation: Generation) -> list[str]:
 
 
 def _lacks_a_standby(generation: Generation, register: str) -> bool:
-    return _is_the_tenants(register) and len(generation.routing.holders.get(register, ())) == 1
+    """A meter's buckets count too. A stash holds nothing that outlasts a packet."""
+    is_worth_storing = _is_the_tenants(register) or register.partition(":")[2].startswith(BUCKETS_PREFIX)
+    return is_worth_storing and len(generation.routing.holders.get(register, ())) == 1
 
 
 def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, ...]]:

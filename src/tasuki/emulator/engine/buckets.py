@@ -41,6 +41,12 @@ class BucketCells(Cells):
     def suits(self, width_bits: int, size: int) -> bool:
         return width_bits == self.width_bits and size <= self.size
 
+    def next_written(self, start: int, stop: int) -> range:
+        """Most of its addresses are unused, so a page ends with its last written cell."""
+        span = super().next_written(start, stop)
+        marks = self._cell_marks[span.start : span.stop].tobytes()
+        return span[: len(marks.rstrip(b"\0"))]
+
     def page_of(self, start: int, marks: bytes, values: bytes) -> Page:
         booted_us = round(self._booted_us(), -3)  # So two readings of the same cells are equal.
         return msgspec.structs.replace(super().page_of(start, marks, values), booted_us=booted_us)
