@@ -111,6 +111,7 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
+- [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)

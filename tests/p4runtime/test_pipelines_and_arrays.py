@@ -188,6 +188,18 @@ def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_
     assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]
 
 
+@pytest.mark.xfail(reason="Only the segments of the present routes are asked for their digests.")
+def test_a_digest_outlasts_an_edit_that_ends_before_its_controller_is_back(new_switch):
+    config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 2}
+    named = [{"digest": "stranger_t", "config": config}]
+    switch = new_switch(entries={"digest_entries": named}, **externs.KEYS)
+    findings(switch, externs.frame(5))
+    switch.deploy(entries={"digest_entries": [*named, {"digest": "alarm_t"}]}, **externs.KEYS)
+    controller = switch.primary()
+    findings(switch, externs.frame(6), externs.frame(7))
+    assert [b"\5", b"\1"] in members_of(controller.receive().digest)
+
+
 def test_no_list_mixes_the_digests_of_two_versions(new_switch):
     def digests(most: int) -> dict:
         config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": most}
