@@ -225,6 +225,7 @@ Some of these name a part that is still open.
 - [A pause got a tenant past its quotas](bug-a-pause-escaped-the-quotas.md)
 - [A pause of a few seconds erased every cell](bug-pause-erases-registers.md)
 - [A pause of a switch that only forwarded erased a register in a flip](bug-broken-hand-over-erases-registers.md)
+- [A paused edit got a larger model refused](bug-a-paused-edit-got-a-larger-model-refused.md)
 - [A paused rack lost a live port's packets, if its VNI had had another user](bug-a-paused-rack-lost-a-live-ports-packets.md)
 - [A paused tenant's route entries were reserved by nobody](bug-a-paused-tenants-entries-were-unreserved.md)
 - [A paused version kept the one that serves from being rebuilt](bug-a-paused-version-kept-the-serving-one-down.md)
@@ -264,6 +265,7 @@ Some of these name a part that is still open.
 - [A reset was taken for death](bug-a-reset-was-taken-for-death.md)
 - [A restart erased a switch's counters, with no remark](bug-crash-erases-counters.md)
 - [A restarted rack forgot its ports and their senders](bug-a-restarted-rack-forgot-its-ports-and-senders.md)
+- [A restore ended a change of model early](bug-a-restore-ended-a-change-of-model.md)
 - [A restore gave away the room of a way round a dead switch](bug-a-restore-overloads-a-second-detour.md)
 - [A restore granted a drain that a deployment's last copy had blocked](bug-restore-granted-a-blocked-drain.md)
 - [A restore ignored a change of the fabric](bug-restore-during-a-fabric-change.md)
@@ -275,6 +277,7 @@ Some of these name a part that is still open.
 - [A row that was written again timed out early](bug-a-rewritten-row-timed-out-early.md)
 - [A row with rates was refused while its table was being made smaller](bug-a-rated-row-was-refused-while-its-table-shrank.md)
 - [A saved version that was split again kept the old counts](bug-a-saved-version-split-again-kept-old-counts.md)
+- [A second cluster on one etcd took the first over](bug-a-second-cluster-took-over-an-etcd.md)
 - [A segment passed the limit on work](bug-a-segment-passed-the-limit-on-work.md)
 - [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
 - [A silent peer delayed the news that nodes were down](bug-a-silent-peer-delayed-news-of-nodes.md)
@@ -337,6 +340,7 @@ Some of these name a part that is still open.
 - [After a long pause, packets with a path were dropped](bug-a-long-pause-dropped-packets-with-a-path.md)
 - [After a loss of power, fewer packets had entered than had come out](bug-a-power-loss-leaves-entered-too-low.md)
 - [After a lost store was restored, more packets were delivered than had entered](bug-a-restore-showed-more-delivered-than-entered.md)
+- [After a lost store, the restored cluster stayed frozen](bug-a-restored-cluster-stayed-frozen.md)
 - [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
 - [After an undo, `apply` sent nothing though the entries were not the file's](bug-apply-sent-nothing-after-an-undo.md)
@@ -513,6 +517,7 @@ Some of these name a part that is still open.
 - [`plan` said "no change" of another `fan_out` or P4Info](bug-plan-hid-fan-out-and-p4info.md)
 - [`plan` said "no change" of edits that changed packets, or failed on a sound file](bug-plan-hides-changes.md)
 - [`registers` and `trace` read a register as empty behind a held edit](bug-registers-read-empty-behind-held-edit.md)
+- [`store backup` and `store restore` gave up at the first time-out](bug-store-commands-gave-up-at-once.md)
 - [`tasuki node start` found no cluster as an upgrade began](bug-node-start-found-no-cluster-in-an-upgrade.md)
 - [`trace` called a delivered multicast dropped](bug-trace-of-a-multicast.md)
 - [`trace` called a packet red that was green](bug-trace-clock.md)

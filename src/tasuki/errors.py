@@ -34,7 +34,7 @@ class ConflictError(TasukiError):
 
 
 class IncompatibleError(ConflictError):
-    """This version of Tasuki cannot work with its peers or its store. The operator must run another."""
+    """This version or cluster cannot work with its peers or its store. The operator must run another."""
 
 
 class QuotaError(TasukiError):

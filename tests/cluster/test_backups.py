@@ -18,11 +18,16 @@ from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.layout.machines import with_new_secrets
 from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.digests import digest
+from tasuki.errors import TasukiError
 from tasuki.fabric import dump_fabric, load_fabric
-from tasuki.rollout import State
-from tasuki.rollout.hardware.records import FabricChange, Step, Topology, pack
-from tasuki.store import read_backup
+from tasuki.place import Network
+from tasuki.rollout import Observed, Situation, State
+from tasuki.rollout.hardware import changes
+from tasuki.rollout.hardware.records import FabricChange, Machine, Step, Topology, pack
+from tasuki.software import THIS_SOFTWARE
+from tasuki.store import Backup, read_backup
 from tasuki.workload import clos
+from tests.cluster.store_members import members_file, running_members
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
 from tests.live.test_fabric_changes import pods
@@ -325,3 +330,62 @@ def test_a_stopped_cluster_on_several_machines_is_backed_up(tmp_path):
     with ExitStack() as stack:
         machines = [stack.enter_context(running_machine(tmp_path / "file", m, tmp_path / m)) for m in "abc"]
         assert "restored" in [each.kind for each in stack.enter_context(patient_client(machines[0])).events()]
+
+
+def test_a_change_of_model_still_waits_for_its_machines_after_a_restore():
+    switches = {
+        name: replace(each, model=replace(each.model, stages=9)) for name, each in FABRIC.switches.items()
+    }
+    change = FabricChange(pack(replace(FABRIC, switches=switches)), Step.RESTARTING, "", "")
+    replaced = State()
+    replaced.set_topology(Topology(pack(FABRIC), change=change))
+    replaced.machines["local"] = Machine(THIS_SOFTWARE, outdated=dict.fromkeys(switches, "boot"))
+    copy = Backup(1, schema.migration({}), [])
+    state = ledger.load_state(recovery.ledger_after_restore(copy, FABRIC, ledger.changes(State(), replaced)))
+    wait = changes.waiting_for(Situation(Network(state.topology.planned()), state, Observed(), 0.0))
+    assert "restarted" in str(wait)
+
+
+def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path):
+    with (
+        running_cluster(FABRIC, tmp_path / "state") as cluster,
+        Client.from_state(cluster.state.path) as client,
+    ):
+        rig = Rig(cluster, client)
+        rig.deploy("app", 100)
+        assert store(rig, "backup", tmp_path / "file").returncode == 0
+        for _ in range(2):  # Each is two changes of leader.
+            assert store(rig, "restore", tmp_path / "file", "--yes").returncode == 0
+            assert mark_of(rig, "app", 100) == 7
+        rig.client.write("app", modify=entries(8)["table_entries"][-1:])
+        for file in rig.cluster.state.path.glob("store.db*"):
+            file.unlink()
+        assert store(rig, "restore", tmp_path / "file", "--yes").returncode == 0
+        for name in FABRIC.neighbours:
+            rig.cluster.stop(name)
+        for name in FABRIC.neighbours:
+            rig.cluster.start(name)
+        eventually(lambda: not rig.client.cluster().frozen)
+        assert mark_of(rig, "app", 100) == 7
+
+
+@pytest.fixture
+def foreign_etcd(tmp_path):
+    with members_file(tmp_path) as file, running_members(file) as members:
+        yield members.store_url()
+
+
+@pytest.mark.timeout(300)
+def test_an_etcd_of_ones_own_serves_one_cluster_until_it_is_restored_to_another(tmp_path, foreign_etcd):
+    url, second = foreign_etcd, ("--state", tmp_path / "second")
+    with running_rig(tmp_path / "first", url) as rig:
+        rig.deploy("app", 100)
+        fabric = tmp_path / "first" / "fabric.json"
+        with pytest.raises(TasukiError, match="did not start"), running_cluster(fabric, second[1], store=url):
+            pass
+        assert "belongs to another cluster" in (second[1] / "logs" / "orchestrator-0.log").read_text()
+        assert mark_of(rig, "app", 100) == 7
+    assert tasuki("store", "backup", tmp_path / "file", *second).returncode == 0
+    assert tasuki("store", "restore", tmp_path / "file", "--yes", *second).returncode == 0
+    with running_rig(second[1], url) as rig:
+        assert mark_of(rig, "app", 100) == 7

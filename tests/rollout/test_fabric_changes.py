@@ -383,3 +383,20 @@ def test_a_change_is_refused_if_a_switch_that_it_counts_on_was_granted_during_it
     slow.finish()
     cluster.until(lambda: ticket in leader.answers)
     assert leader.answers[ticket].reasons
+
+
+@pytest.mark.parametrize("limits", [{"stages": 4}, {"route_entries": 500}], ids=["larger", "smaller"])
+def test_a_paused_version_that_takes_the_room_of_the_last_gets_no_model_refused(limits):
+    links = "vs9 ws9 es9 fs9 vt9 wt9 et9 ft9"
+    cluster = Refit(fabric(links, "st", from_rack="vw", to_rack="ef"))
+    cluster.deploy("a", "x", blocks=9)
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    assert cluster.submit("a", "y", blocks=9) is None
+    assert all(copy.evicts for _, copy in cluster.leader.state.target(cluster.deployment("a")).copies())
+    switches = dict(cluster.fabric.switches)
+    for name in "st":
+        switches[name] = replace(switches[name], model=replace(switches[name].model, name="new", **limits))
+    assert not cluster.change_to(replace(cluster.fabric, switches=switches)).moved
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.expect_nothing_lost()

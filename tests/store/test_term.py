@@ -440,3 +440,28 @@ async def test_a_leader_that_asks_for_relief_is_replaced_only_by_one_that_can_do
         second = await other
         await first.lost()
         await second.resign()
+
+
+class Hesitant:
+    """A real store that is too slow for the first attempt at each kind of call."""
+
+    def __init__(self, store):
+        self._store, self._tried = store, set()
+
+    def __getattr__(self, name):
+        async def call(*arguments, **options):
+            if name not in self._tried:
+                self._tried.add(name)
+                raise UnavailableError("Timed out.")
+            return await getattr(self._store, name)(*arguments, **options)
+
+        return call
+
+
+async def test_a_backup_and_a_restore_outlast_calls_that_time_out(store):
+    async with leading(store) as term:
+        await term.commit({"key": b"saved"})
+        copy = await read_store(Hesitant(store))
+        await term.commit({"key": b"later"})
+    await restore(Hesitant(store), copy)
+    assert await ledger_of(store) == {"key": b"saved"}

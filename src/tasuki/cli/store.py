@@ -102,6 +102,7 @@ def restore(
     from tasuki import api, store
     from tasuki.cluster import StateFolder
     from tasuki.control import recovery
+    from tasuki.control.domain.fleet import highest_epoch
     from tasuki.fabric import load_fabric
 
     copy, blueprint = store.read_backup(file), _blueprint(state)
@@ -109,14 +110,20 @@ def restore(
     if any(loss.vital for loss in lost):
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
     _warn(lost)
-    nodes = blueprint.directory(StateFolder(state)).nodes if len(blueprint.machines) > 1 else {}
+    directory = blueprint.directory(StateFolder(state))
+    nodes = directory.nodes if len(blueprint.machines) > 1 else {}
     fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(nodes)
     ledger_after = partial(recovery.ledger_after_restore, copy, fabric, homes=homes)
+
+    async def replace_content(opened: "Store") -> None:
+        epoch = await highest_epoch(directory)
+        await store.restore(opened, copy, ledger_after, cluster=blueprint.claim_on_store, above_epoch=epoch)
+
     try:
         if not yes:
             ledger_after(_on_store(state, store.read_ledger))
             typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
-        _on_store(state, lambda opened: store.restore(opened, copy, ledger_after))
+        _on_store(state, replace_content)
     except api.RefusedError as refusal:
         typer.echo(f"{file} does not fit this cluster's fabric, so nothing was restored.", err=True)
         for reason in refusal.reasons:

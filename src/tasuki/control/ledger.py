@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from tasuki.rollout import TABLES, State
-from tasuki.rollout.hardware.records import Topology
+from tasuki.rollout.hardware.records import Machine, Topology
 
 _SERIAL = "serial"
 
@@ -28,6 +28,10 @@ def serial_of(stored: Mapping[str, bytes]) -> int:
 
 def topology_of(stored: Mapping[str, bytes]) -> Topology | None:
     return load_state({key: value for key, value in stored.items() if key.startswith("topologies/")}).topology
+
+
+def machines_of(stored: Mapping[str, bytes]) -> dict[str, Machine]:
+    return load_state({key: value for key, value in stored.items() if key.startswith("machines/")}).machines
 
 
 def load_state(stored: Mapping[str, bytes]) -> State:

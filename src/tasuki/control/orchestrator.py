@@ -47,7 +47,7 @@ def run_orchestrator(settings: OrchestratorSettings) -> None:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
-        log.error("this version cannot lead, and stops", why=str(error))
+        log.error("this orchestrator cannot lead, and stops", why=str(error))
         sys.exit(INCOMPATIBLE_EXIT_CODE)
 
 
@@ -84,7 +84,12 @@ async def _run(settings: OrchestratorSettings) -> None:
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:
                 term = await campaign(
-                    store, settings.name, address, is_gone=refuses_connections, can_relieve=can_relieve
+                    store,
+                    settings.name,
+                    address,
+                    is_gone=refuses_connections,
+                    can_relieve=can_relieve,
+                    cluster=settings.claim_on_store,
                 )
                 await _serve_term(server, term, solvers)
                 gc.collect()  # A term's parts refer to each other, and hold a whole state.

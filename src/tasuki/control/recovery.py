@@ -85,6 +85,7 @@ def ledger_after_restore(
     )
     if topology:
         state.set_topology(topology)
+        state.machines.update(ledger.machines_of(replaced))  # A change waits for each of these.
     elif homes:
         serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
         last_device_id = max(last_device_id, saved.topology.last_device_id if saved.topology else 0)

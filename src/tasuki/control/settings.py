@@ -24,3 +24,4 @@ class OrchestratorSettings:
     """The names of the store's members, by their addresses."""
     machines: tuple[str, ...] = ()
     certificate_files: tuple[Path, ...] = ()
+    claim_on_store: str = ""

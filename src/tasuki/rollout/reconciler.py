@@ -634,9 +634,8 @@ def _why_frozen(situation: Situation) -> str | None:
     ]
     if not ahead and not situation.observed.is_outranked:
         return None
-    return (
-        f"{ahead[0] if ahead else 'A node'} has seen a later state than the store holds. Nothing may change."
-    )
+    witness = ahead[0] if ahead else "A node or a controller"
+    return f"{witness} has seen a later state than the store holds. Nothing may change."
 
 
 class _StepTiming:

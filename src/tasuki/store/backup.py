@@ -6,26 +6,30 @@ missing one, and whoever knows which blobs the ledger needs can tell whether the
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Set
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import groupby
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import zstandard
 
 from tasuki.digests import digest
-from tasuki.errors import DamagedError, InputError
+from tasuki.errors import DamagedError, InputError, UnavailableError
 from tasuki.private_files import create_private
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
-from tasuki.store.election import bid
+from tasuki.store.election import DEFAULT_TIMING, bid
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.store.term import Term
 
 _MAGIC = b"tasuki backup 1\n"
 
+T = TypeVar("T")
 Values = Mapping[str, bytes]
 
 
@@ -60,7 +64,7 @@ class Backup:
 
 async def read_store(store: Store) -> Backup:
     """Copy the store, while the leader carries on."""
-    found, head = await _records_at_one_instant(store), await store.get(HEAD_KEY)
+    found, head = await _records_at_one_instant(store), await _patiently(partial(store.get, HEAD_KEY))
     if head is None:
         raise InputError("The store has never had a leader, so it holds nothing.")
     stored = [(blobs.name_and_base(name)[1], packed) for name, packed in _under(blobs.PREFIX, found).items()]
@@ -110,18 +114,24 @@ def read_backup(path: Path) -> Backup:
 
 
 async def restore(
-    store: Store, backup: Backup, ledger_after: Callable[[Values], Values] | None = None
+    store: Store,
+    backup: Backup,
+    ledger_after: Callable[[Values], Values] | None = None,
+    *,
+    cluster: str = "",
+    above_epoch: int = 0,
 ) -> None:
     """Depose the leader, replace the whole ledger in one commit, and resign.
 
     The new ledger is the backup's, or what `ledger_after` gives when it is shown the one to be replaced.
     That is tried out first, so that a restore which cannot go on leaves the leader in place.
+    The store becomes the `cluster`'s, whose next leader outranks `above_epoch` even if the store was lost.
     """
     present = await read_ledger(store)
     if ledger_after:
         await asyncio.to_thread(ledger_after, present)
     contents = backup.contents()
-    async with _leading(store, above_epoch=backup.epoch) as term:
+    async with _leading(store, cluster=cluster, above_epoch=max(above_epoch, backup.epoch)) as term:
         # In a thread, or the heartbeat would stall on a large blob, and an orchestrator take the lead back.
         while blob := await asyncio.to_thread(next, contents, None):
             base, content = blob
@@ -142,10 +152,14 @@ async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:
 
 
 @asynccontextmanager
-async def _leading(store: Store, *, above_epoch: int = 0) -> AsyncIterator[Term]:
+async def _leading(store: Store, *, cluster: str = "", above_epoch: int = 0) -> AsyncIterator[Term]:
+    async def try_to_lead() -> Term | None:
+        seen = await store.get(HEAD_KEY)
+        return await bid(store, seen, "restore", "", above_epoch=above_epoch, cluster=cluster)
+
     term = None
     while term is None:
-        term = await bid(store, await store.get(HEAD_KEY), "restore", "", above_epoch=above_epoch)
+        term = await _patiently(try_to_lead)
     try:
         yield term
     finally:
@@ -159,7 +173,7 @@ async def _records_at_one_instant(store: Store, prefix: str = "") -> dict[str, b
     """
     found: dict[str, bytes] = {}
     while True:
-        keys = await store.scan(KeyRange.under(prefix), keys_only=True)
+        keys = await _patiently(partial(store.scan, KeyRange.under(prefix), keys_only=True))
         by_record = groupby(keys, records.name_of)
         listed = {name: list(pieces) for name, pieces in by_record if records.is_whole(name, keys)}
         for name, pieces in listed.items():
@@ -173,8 +187,21 @@ async def _read_record(store: Store, keys: list[str]) -> dict[str, bytes]:
     """Piece by piece, since even one record may be a long scan. Empty if it has been deleted."""
     pieces: dict[str, bytes] = {}
     for key in keys:
-        pieces |= await store.scan(KeyRange(key, key + "\0"))
+        pieces |= await _patiently(partial(store.scan, KeyRange(key, key + "\0")))
     return records.assemble(pieces) if len(pieces) == len(keys) else {}
+
+
+async def _patiently(attempt: Callable[[], Awaitable[T]]) -> T:
+    """A store's own deadlines are short, and count on a caller that tries again, as a leader does."""
+    give_up_at_s = None
+    while True:
+        try:
+            return await attempt()
+        except UnavailableError:
+            give_up_at_s = give_up_at_s or time.monotonic() + DEFAULT_TIMING.give_up_s
+            if time.monotonic() >= give_up_at_s:
+                raise
+        await asyncio.sleep(DEFAULT_TIMING.poll_s)
 
 
 def _under(prefix: str, pairs: dict[str, bytes]) -> dict[str, bytes]:

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 
 import structlog
 
-from tasuki.errors import UnavailableError
+from tasuki.errors import IncompatibleError, UnavailableError
 from tasuki.store.backends.interface import Store, Write
 from tasuki.store.fence import HEAD_KEY, Fence, Head
 from tasuki.store.term import Term
@@ -62,13 +62,17 @@ async def campaign(
     timing: Timing = DEFAULT_TIMING,
     is_gone: IsGone | None = None,
     can_relieve: CanRelieve | None = None,
+    cluster: str = "",
 ) -> Term:
-    """Wait until this process leads. It does not wait for a former self, which has the same `name`."""
+    """Wait until this process leads. It does not wait for a former self, which has the same `name`.
+
+    Raises `IncompatibleError` if the store is another cluster's.
+    """
     last_error = ""
     while True:
         try:
-            vacant = await _wait_for_vacancy(store, name, timing, is_gone, can_relieve)
-            if term := await bid(store, vacant, name, address, timing=timing):
+            vacant = await _wait_for_vacancy(store, name, cluster, timing, is_gone, can_relieve)
+            if term := await bid(store, vacant, name, address, cluster=cluster, timing=timing):
                 return term
         except UnavailableError as error:
             if str(error) != last_error:
@@ -83,11 +87,13 @@ async def bid(
     address: str,
     *,
     above_epoch: int = 0,
+    cluster: str = "",
     timing: Timing = DEFAULT_TIMING,
 ) -> Term | None:
-    """Take the lead, if the head is still as it was `seen`."""
-    epoch = max(above_epoch, Head.decode(seen).epoch if seen else 0) + 1
-    head = Head(epoch, name, address, nonce=secrets.token_hex(8))
+    """Take the lead, if the head is still as it was `seen`. The store becomes that of any `cluster` given."""
+    last = Head.decode(seen) if seen else Head(0, "", None, "")
+    epoch = max(above_epoch, last.epoch) + 1
+    head = Head(epoch, name, address, nonce=secrets.token_hex(8), cluster=cluster or last.cluster)
     if await store.swap(HEAD_KEY, seen, head.encode(), Write()) != head.encode():
         return None
     term = Term(store, Fence(store, head, give_up_s=timing.give_up_s))
@@ -96,13 +102,27 @@ async def bid(
 
 
 async def _wait_for_vacancy(
-    store: Store, name: str, timing: Timing, is_gone: IsGone | None, can_relieve: CanRelieve | None
+    store: Store,
+    name: str,
+    cluster: str,
+    timing: Timing,
+    is_gone: IsGone | None,
+    can_relieve: CanRelieve | None,
 ) -> bytes | None:
     seen, silent_s = None, 0.0
     while True:
         asked_at = time.monotonic()
         value = await store.get(HEAD_KEY)
-        if value is None or (head := Head.decode(value)).address is None or head.name == name:
+        if value is None:
+            return None
+        head = Head.decode(value)
+        if cluster and head.cluster not in ("", cluster):
+            raise IncompatibleError(
+                "The store belongs to another cluster. Use that one's state folder or cluster file, or "
+                "another etcd. If it is gone for good, move its deployments to this folder: "
+                "`tasuki store backup`, and then `tasuki store restore`."
+            )
+        if head.address is None or head.name == name:
             return value
         if value != seen:
             seen, silent_s = value, 0.0

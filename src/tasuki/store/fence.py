@@ -32,6 +32,7 @@ class Head:
     """`address` is None once the leader has resigned. `nonce` tells apart two who bid for one epoch.
 
     A leader that `needs_relief` cannot do its work, and asks any other that could to take the lead.
+    `cluster` says whose store it is, if it is one that several could reach.
     """
 
     epoch: int
@@ -40,6 +41,7 @@ class Head:
     nonce: str
     writes: int = 0
     needs_relief: bool = False
+    cluster: str = ""
 
     def encode(self) -> bytes:
         return msgspec.json.encode(self)

@@ -95,6 +95,11 @@ class Blueprint:
         """Tells clusters apart. It comes from the first secret, and outlasts it."""
         return self.inherited_id or hashlib.sha256(self.secret).hexdigest()[:16]
 
+    @property
+    def claim_on_store(self) -> str:
+        """What marks a store that someone else runs as this cluster's. No other cluster reaches our own."""
+        return "" if self.store in ("sqlite", "etcd") else self.id
+
     @classmethod
     def read(cls, path: Path) -> Self:
         try:

@@ -38,6 +38,7 @@ _FETCH_WAIT_S = 0.5
 _STORM_S = 15.0
 _HANDSHAKE_TIMEOUT_S = 1.5
 _DEAD_INTERVAL_WHEN_DIALLING = 4
+_BELOW_EVERY_EPOCH = -1
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_fed = msgspec.msgpack.Decoder(Fed).decode
@@ -81,6 +82,22 @@ async def reaches_a_controller(directory: Directory) -> bool:
         return True
 
     return any(await asyncio.gather(*map(reaches, directory.controllers)))
+
+
+async def highest_epoch(directory: Directory) -> int:
+    """Ask the controllers in reach for the latest epoch that they have followed. This disturbs no leader."""
+
+    async def ask(controller: str) -> int:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                channel = await dial(controller, directory.controllers[controller], directory, FromController)
+                with contextlib.closing(channel):
+                    channel.send(messages.Lead(_BELOW_EVERY_EPOCH, {}))
+                    if isinstance(answer := await channel.receive(), messages.Outranked):
+                        return answer.by.epoch
+        return 0
+
+    return max(await asyncio.gather(*map(ask, directory.controllers)), default=0)
 
 
 class Fleet:

@@ -22,7 +22,14 @@ from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
 from tasuki.place import Network
 from tasuki.rollout import accounts, generations, intent, losses
-from tasuki.rollout.hardware.misfits import conflicts, crowded_switches, is_outdated, misfits, overloads
+from tasuki.rollout.hardware.misfits import (
+    conflicts,
+    crowded_switches,
+    is_outdated,
+    misfits,
+    overloads,
+    shrinking_switches,
+)
 from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Memory, Situation, in_words
@@ -245,7 +252,7 @@ def waiting_for(situation: Situation) -> Wait | None:
         return wait
     if topology.change.step is Step.RESTARTING:
         return _waiting_for_restarts(situation, topology)
-    crowded = crowded_switches(situation, topology.difference.remodelled)
+    crowded = crowded_switches(situation, sorted(shrinking_switches(topology)))
     return Wait(f"the rollouts on {in_words(crowded)} to finish") if crowded else None
 
 

@@ -5,15 +5,16 @@ is a release that uses what is to go, and `upkeep` places it again as it would f
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import zip_longest
 
-from tasuki.fabric import Fabric, Reason, overuse, stage_use, sum_stage_use
+from tasuki.fabric import Fabric, Reason, StageUse, overuse, stage_use, sum_stage_use
 from tasuki.place import TOLERANCE_MBPS, Chain
-from tasuki.rollout.hardware.records import RETIREMENT
+from tasuki.rollout.hardware.records import RETIREMENT, Topology, unpack
 from tasuki.rollout.indexed import known_while
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import charge_for, charges_of, occupancy, others_of
+from tasuki.rollout.room import charge_for, charges_of, others_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, State
 
@@ -108,10 +109,10 @@ def misfits(situation: Situation) -> Misfits:
     known, key = known_while(state.deployments.stamp, state.releases.stamp), (Misfits, topology.revision)
     if key not in known:
         retired = topology.difference.retired_nodes if topology.is_under_way else ()
-        remodelled = topology.difference.remodelled if topology.is_under_way else ()
+        shrinking = shrinking_switches(topology) if topology.is_under_way else frozenset()
         known[key] = Misfits(
             retired_switches=frozenset(retired).intersection(fabric.switches),
-            full_switches=_full_switches(state, fabric, frozenset(remodelled)),
+            full_switches=_full_switches(state, fabric, shrinking),
             drained_links=fabric.drained_links,
             full_links=_full_links(state, fabric),
         )
@@ -130,18 +131,16 @@ def _full_switches(state: State, fabric: Fabric, remodelled: frozenset[str]) -> 
     uses, route_entries, full = defaultdict(list), Counter[str](), set()
     for deployment in state.deployments.values() if remodelled else ():
         releases = state.releases_of(deployment)
-        for release in releases:
+        for switch, use in _peak_uses(releases if state.is_held(deployment) else releases[-1:]).items():
+            uses[switch].append(use)
+        for release in releases[:-1]:
             for segment, copy in release.copies():
-                if copy.switch not in remodelled:
-                    continue
                 use = stage_use([(copy.layout, segment.needs)])
-                if release is releases[-1] or state.is_held(deployment):
-                    uses[copy.switch].append((segment.id, use))
-                elif overuse(fabric.switches[copy.switch].model, use):
+                if copy.switch in remodelled and overuse(fabric.switches[copy.switch].model, use):
                     full.add(copy.switch)
         route_entries.update(charge_for(*releases).route_entries)
     for switch in remodelled:
-        model, total = fabric.switches[switch].model, sum_stage_use(dict(uses[switch]).values())
+        model, total = fabric.switches[switch].model, sum_stage_use(uses[switch])
         if overuse(model, total) or route_entries[switch] > model.route_entries:
             full.add(switch)
     return frozenset(full)
@@ -149,11 +148,46 @@ def _full_switches(state: State, fabric: Fabric, remodelled: frozenset[str]) -> 
 
 def crowded_switches(situation: Situation, remodelled: Collection[str]) -> list[str]:
     """List those whose new model is too small for all releases together, as they are during a rollout."""
-    stages, switches = (
-        occupancy(situation, besides=None).stages if remodelled else {},
-        situation.fabric.switches,
-    )
-    return [name for name in remodelled if overuse(switches[name].model, stages.get(name, ()))]
+    state, switches, uses = situation.state, situation.fabric.switches, defaultdict(list)
+    for deployment in state.deployments.values() if remodelled else ():
+        releases = state.releases_of(deployment)
+        for switch, use in _peak_uses(releases, in_turns=state.is_held(deployment)).items():
+            uses[switch].append(use)
+    return [name for name in remodelled if overuse(switches[name].model, sum_stage_use(uses[name]))]
+
+
+def _peak_uses(releases: Sequence[Release], *, in_turns: bool = True) -> dict[str, tuple[StageUse, ...]]:
+    """Return the most that one deployment's releases take of each switch.
+
+    A release is never loaded beside the copies that it evicts, so they count `in_turns`.
+    """
+    loaded: dict[str, dict[str, tuple[StageUse, ...]]] = defaultdict(dict)
+    peaks: dict[str, tuple[StageUse, ...]] = {}
+    for release in releases:
+        own = {(copy.switch, segment.id) for segment, copy in release.copies()}
+        for is_late in (False, True):
+            arriving = [(segment, copy) for segment, copy in release.copies() if copy.late is is_late]
+            for segment, copy in arriving:
+                for evicted in copy.evicts if in_turns else ():
+                    if (copy.switch, evicted) not in own:
+                        loaded[copy.switch].pop(evicted, None)
+                loaded[copy.switch][segment.id] = copy.use(segment)
+            for switch in {copy.switch for _, copy in arriving}:
+                use = sum_stage_use(loaded[switch].values())
+                stages = zip_longest(peaks.get(switch, ()), use, fillvalue=StageUse())
+                peaks[switch] = tuple(StageUse(*map(max, *stage)) for stage in stages)
+    return peaks
+
+
+def shrinking_switches(topology: Topology) -> frozenset[str]:
+    """Return those whose new model has less of anything. What fits the others now will fit them then."""
+    old, new = unpack(topology.present).switches, topology.wanted.switches
+    shrinking = set()
+    for name in topology.difference.remodelled:
+        before, after = old[name].model, new[name].model
+        if not after.covers(before) or after.route_entries < before.route_entries:
+            shrinking.add(name)
+    return frozenset(shrinking)
 
 
 def _full_links(state: State, fabric: Fabric) -> frozenset[tuple[str, str]]:
