@@ -155,12 +155,14 @@ Some of these name a part that is still open.
 - [A copy that a drain had just loaded could take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
 - [A count was answered OK and not set](bug-a-count-was-not-set-beside-a-failed-insert.md)
 - [A counter was read as 0, and a confirmed reset was undone, while a switch was paused](bug-counter-read-without-silent-copy.md)
+- [A damaged SQLite log lost acknowledged commits in silence](bug-a-damaged-sqlite-log-lost-commits-in-silence.md)
 - [A dead owner kept stranded flows dark](bug-a-dead-owner-kept-stranded-flows-dark.md)
 - [A dead primary's pipeline wiped its successor's writes](bug-a-dead-primarys-pipeline-wiped-its-successors-writes.md)
 - [A dead rack leaked a generation's route entries](bug-a-dead-rack-leaked-route-entries.md)
 - [A dead rack stopped every edit](bug-a-dead-rack-stopped-every-edit.md)
 - [A dead stream to a switch was not noticed while datagrams got through](bug-a-dead-stream-was-never-noticed.md)
 - [A delete during a pause removed a const entry](bug-a-paused-delete-removed-a-const-entry.md)
+- [A deleted deployment was restored without its packet counts](bug-a-deleted-deployment-was-restored-without-its-counts.md)
 - [A deployment's first write waited for another tenant's rollout](bug-a-first-write-waited-for-anothers-banks.md)
 - [A digest list mixed two versions' digests](bug-a-digest-list-mixed-two-versions.md)
 - [A direct meter's reset during a pause failed, and was applied](bug-a-meters-reset-in-a-pause-failed-and-applied.md)
@@ -194,7 +196,9 @@ Some of these name a part that is still open.
 - [A late endpoint called demand excess](bug-a-late-endpoint-called-demand-excess.md)
 - [A late switch called copies excess](bug-a-late-switch-called-copies-excess.md)
 - [A late switch dropped what it caught up on](bug-a-late-switch-dropped-what-it-caught-up-on.md)
+- [A leader that could start no solver kept the lead](bug-a-leader-with-no-solvers-kept-the-lead.md)
 - [A leader that reached no controller kept the lead](bug-a-leader-with-no-controller-kept-the-lead.md)
+- [A leader that was cut off held requests for 16 s](bug-a-cut-off-leader-held-requests.md)
 - [A leader went on acknowledging into a deleted SQLite file](bug-a-deleted-sqlite-file-took-writes.md)
 - [A leave to drop that was withdrawn during a stop still stood](bug-a-leave-withdrawn-in-a-stop-stood.md)
 - [A link's drain failed requests with a bare 500](bug-a-links-drain-failed-requests-with-500.md)
@@ -231,6 +235,7 @@ Some of these name a part that is still open.
 - [A paused version kept the one that serves from being rebuilt](bug-a-paused-version-kept-the-serving-one-down.md)
 - [A placement lost race after race for room](bug-a-placement-lost-every-race.md)
 - [A planned stop did not count what a rack kept for a port that had yet to open](bug-stop-loses-strays.md)
+- [A planned stop did not miss a silent rack's counts](bug-a-stop-did-not-miss-a-silent-racks-counts.md)
 - [A planned stop or a restore forgot what served](bug-stop-forgets-what-served.md)
 - [A planned stop was skipped while the only orchestrator restarted](bug-a-stop-was-skipped-while-the-orchestrator-restarted.md)
 - [A planned stop went on asking with a token that a rotation had ended](bug-a-stop-asked-with-a-rotated-token.md)
@@ -365,6 +370,7 @@ Some of these name a part that is still open.
 - [An edit with keep_entries reverted a value set](bug-an-edit-reverted-a-value-set.md)
 - [An edit with no presets zeroed a preset register](bug-edit-forgets-presets.md)
 - [An empty switch was taken although its twin had died](bug-an-empty-switch-was-taken-though-its-twin-had-died.md)
+- [An etcd member whose database was cut short could send no snapshot](bug-a-shortened-etcd-database-sent-no-snapshot.md)
 - [An idle node that fell silent stopped edits, drains, writes and counts](bug-an-idle-silent-node-stopped-everything.md)
 - [An idle rack's death counted delivered packets as lost](bug-an-idle-racks-death-counted-delivered-packets.md)
 - [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import ssl
+import struct
 from contextlib import suppress
 from functools import partial
 
@@ -16,7 +17,7 @@ import pytest
 from tasuki.cluster import running_machine
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, should_give_way
-from tasuki.cluster.etcd.damage import database_file, is_damaged
+from tasuki.cluster.etcd.damage import _fnv, database_file, is_damaged
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import DamagedError, UnavailableError
@@ -255,6 +256,29 @@ async def test_a_flipped_bit_does_not_spread_to_a_member_that_was_long_away(file
                 await second.call("Maintenance/MoveLeader", move, timeout_s=30)
         cluster.start(C)
         assert await read_from(cluster, C, "the key") == b"saved"
+
+
+def lose_unused_pages(database, count):
+    """Have both headers tell of pages beyond the file's end. Returns the size that they give."""
+    content = bytearray(database.read_bytes())
+    pages = len(content) // mmap.PAGESIZE + count
+    for at in (0, mmap.PAGESIZE):
+        struct.pack_into("<Q", content, at + 56, pages)
+        struct.pack_into("<Q", content, at + 72, _fnv(content[at + 16 : at + 72]))
+    database.write_bytes(content)
+    return pages * mmap.PAGESIZE
+
+
+async def test_a_member_whose_database_lost_its_unused_end_has_all_of_it_to_send(file):
+    with running_members(file) as cluster:
+        await acknowledge(cluster, "the key")
+        await stop_with_all_in_the_database(cluster)
+        database = database_file(cluster.state.disk(A))
+        size_bytes = lose_unused_pages(database, 1000)
+        for member in MEMBERS:
+            cluster.start(member)
+        assert await read_from(cluster, A, "the key") == b"saved"
+        assert database.stat().st_size >= size_bytes
 
 
 def crash_three_times(cluster, member):

@@ -1,11 +1,18 @@
-"""A worker that is given up while it starts costs the others nothing."""
+"""A worker that is given up while it starts costs the others nothing. One that cannot start is noticed."""
 
 import asyncio
 import os
 import threading
+from contextlib import closing
+from multiprocessing.context import ForkServerProcess
 from types import SimpleNamespace
 
+import pytest
+
 from tasuki.control.worker import Worker
+from tasuki.control.workers import Workers
+from tasuki.errors import UnavailableError
+from tests.support.cluster import FABRIC
 from tests.support.waiting import PATIENCE_S, until
 
 
@@ -27,3 +34,17 @@ async def test_a_start_that_is_cancelled_still_has_its_socket_to_hand_over():
     may_go_on.set()
     await until(lambda: descriptors)
     assert descriptors[0] >= 0
+
+
+async def test_workers_know_when_none_starts_and_when_one_does_again(monkeypatch):
+    def start_on_a_full_disk(_process):
+        raise FileNotFoundError("No usable temporary directory found")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(ForkServerProcess, "start", start_on_a_full_disk)
+        workers = Workers(FABRIC, preload=[], splitters=2)
+        with pytest.raises(UnavailableError, match="temporary directory"):
+            await workers.run(os.getpid, None)
+        assert not await workers.can_be_started()
+    with closing(workers):
+        assert await workers.can_be_started()

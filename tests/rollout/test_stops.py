@@ -378,6 +378,37 @@ def test_the_packets_that_a_restore_loses_are_counted(restarted_port):
     assert lost <= counted <= lost + counted_before  # A rack's crash is counted by an upper bound.
 
 
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_deleted_deployment_is_restored_with_the_packet_counts_of_its_backup(is_forgotten):
+    world = Scenario()
+    world.deploy("a", "x")
+    world.wait(3)
+    world.send_packets = lambda: None
+    world.wait(5)
+    saved = world.leader.state
+    del world.promises.acknowledged["a"]
+    world.change(intent.delete, "a", "tenant")
+    world.until(lambda: not world.leader.state.deployments)
+    if is_forgotten:  # The racks are told to with their next routes.
+        world.wait(3)
+        world.deploy("b", "y")
+        world.wait(3)
+        del world.promises.acknowledged["b"]
+    restore(world, saved)
+    world.wait(10)
+    before, after = (packet_counts(state)["a"] for state in (saved, world.leader.state))
+    assert after["entered"] == after["delivered"] == before["entered"] > 0
+
+
+@pytest.mark.parametrize("which", [min, max], ids=["sender", "receiver"])
+def test_a_stop_says_that_it_lacks_the_counts_of_a_silent_rack(which):
+    world = Scenario()
+    world.deploy("a", "x")
+    world.out_of_reach.add(rack := which(world.fabric.endpoints))
+    world.wait(2)
+    assert f"the latest counts on {rack}" in str(world.answer(world.leader.ask(reconciler.Stop("operator"))))
+
+
 def test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_even_books():
     world = Scenario()
     world.deploy("a", "x")

@@ -1,8 +1,10 @@
 """A process that has SQLite's file open notices when that is deleted or replaced."""
 
+import shutil
+
 import pytest
 
-from tasuki.errors import UnavailableError
+from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store import open_store
 from tasuki.store.backends.interface import Write
 
@@ -35,3 +37,29 @@ async def test_a_lost_file_is_made_anew_only_by_a_restore_and_is_then_followed(t
             assert await store.swap("head", b"lost", b"next", Write()) == b"restored"
             await restoring.swap("head", b"restored", b"later", Write())
         assert await other.get("head") == b"later"
+
+
+@pytest.mark.parametrize("harm", ["none", "flipped", "cut", "deleted"])
+async def test_a_damaged_log_loses_no_commit_in_silence(tmp_path, harm):
+    running, crashed = tmp_path / "running", tmp_path / "crashed"
+    running.mkdir()
+    async with open_store(f"sqlite:{running / 'store.db'}") as store:
+        await store.swap("head", None, b"1", Write({"first": b"early"}))
+        await store.swap("head", b"1", b"2", Write({"second": b"precious"}))
+        shutil.copytree(running, crashed, ignore=shutil.ignore_patterns("*-shm"))
+    url, log = f"sqlite:{crashed / 'store.db'}", crashed / "store.db-wal"
+    content = log.read_bytes()
+    if harm == "flipped":
+        log.write_bytes(content.replace(b"precious", b"Precious"))
+    elif harm == "cut":
+        log.write_bytes(content[:-1])
+    elif harm == "deleted":
+        log.unlink()
+
+    for _ in range(0 if harm == "none" else 2):
+        async with open_store(url) as store:
+            with pytest.raises(DamagedError, match="are gone"):
+                await store.get("second")
+    (crashed / "store.db-damaged").unlink(missing_ok=True)
+    async with open_store(url) as store:
+        assert await store.get("second") == (b"precious" if harm == "none" else None)

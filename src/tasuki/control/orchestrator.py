@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import sys
-from functools import partial
 
 import structlog
 import uvloop
@@ -22,16 +21,18 @@ from tasuki.control.leader import FabricChangedError, Leader
 from tasuki.control.p4runtime import P4RuntimeServer
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
-from tasuki.errors import DeposedError, IncompatibleError
+from tasuki.errors import DamagedError, DeposedError, IncompatibleError
 from tasuki.fabric import Fabric
 from tasuki.place import Network
 from tasuki.rollout.hardware.records import Home
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import Term, campaign, open_store
+from tasuki.store.election import DEFAULT_TIMING
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
 PROBE_TIMEOUT_S = 0.1
+CUT_OFF_AFTER_S = 0.3
 LOOK_FOR_CONTROLLERS_S = 1.0
 
 log = structlog.get_logger()
@@ -43,12 +44,12 @@ def run_orchestrator(settings: OrchestratorSettings) -> None:
     gc.set_threshold(50_000, 20, 100)  # The state is large and long-lived, and has no cycles to find.
     try:
         uvloop.run(_run(settings))
-    except* IncompatibleError as errors:
+    except* (IncompatibleError, DamagedError) as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
         log.error("this orchestrator cannot lead, and stops", why=str(error))
-        sys.exit(INCOMPATIBLE_EXIT_CODE)
+        sys.exit(INCOMPATIBLE_EXIT_CODE if isinstance(error, IncompatibleError) else 1)
 
 
 class _Solvers:
@@ -73,7 +74,10 @@ class _Solvers:
 async def _run(settings: OrchestratorSettings) -> None:
     solvers = _Solvers(settings)
     address = str(settings.directory.orchestrators[settings.name])
-    can_relieve = partial(reaches_a_controller, settings.directory)
+
+    async def can_relieve() -> bool:
+        return await solvers.workers.can_be_started() and await reaches_a_controller(settings.directory)
+
     try:
         async with (
             open_store(settings.store_url, tls=settings.directory.tls) as store,
@@ -127,6 +131,17 @@ async def refuses_connections(address: str) -> bool:
     return False
 
 
+async def is_out_of_reach(address: str) -> bool:
+    """Say whether a machine neither takes nor refuses a connection."""
+    try:
+        async with asyncio.timeout(CUT_OFF_AFTER_S):
+            _, connection = await asyncio.open_connection(*host_and_port(address))
+    except OSError as error:
+        return not isinstance(error, ConnectionRefusedError)
+    connection.close()
+    return False
+
+
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
     stored = await term.load()
     migration = await asyncio.to_thread(schema.migration, stored)
@@ -141,7 +156,8 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
     del stored  # It would keep every record that is compacted later.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
-        tasks.create_task(_ask_for_relief_while_cut_off(leader))
+        tasks.create_task(_ask_for_relief_while_of_no_use(leader, solvers.workers))
+        tasks.create_task(_give_way_when_cut_off(term, server.settings))
         # It answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
@@ -152,11 +168,26 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
         raise DeposedError("Another orchestrator leads.")
 
 
-async def _ask_for_relief_while_cut_off(leader: Leader) -> None:
-    """With no controller it can change nothing on the fabric, though it still reaches the store."""
+async def _ask_for_relief_while_of_no_use(leader: Leader, workers: Workers) -> None:
+    """With no controller it can change nothing on the fabric, and with no workers it can place nothing."""
     while True:
         await asyncio.sleep(LOOK_FOR_CONTROLLERS_S)
-        leader.term.ask_for_relief(is_needed=not any(each.alive for each in leader.fleet.controllers()))
+        has_controller = any(each.alive for each in leader.fleet.controllers())
+        leader.term.ask_for_relief(is_needed=not (has_controller and await workers.can_be_started()))
+
+
+async def _give_way_when_cut_off(term: Term, settings: OrchestratorSettings) -> None:
+    """End a term that has lost both the store and another orchestrator, so that its callers go elsewhere.
+
+    That one may lead by now. While all answer, the store has probably stalled for them too, and is awaited.
+    """
+    others = [str(at) for name, at in settings.directory.orchestrators.items() if name != settings.name]
+    while True:
+        await asyncio.sleep(DEFAULT_TIMING.heartbeat_s)
+        if term.is_out_of_touch(for_s=DEFAULT_TIMING.silence_s):
+            is_any_silent = any(await asyncio.gather(*map(is_out_of_reach, others)))
+            if is_any_silent and term.is_out_of_touch(for_s=DEFAULT_TIMING.silence_s):
+                term.abandon("it is cut off from the store and from another orchestrator")
 
 
 def _addresses(home: Home) -> NodeAddresses:

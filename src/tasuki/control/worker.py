@@ -45,6 +45,10 @@ class WorkerLostError(UnavailableError):
     """The process has died, and its job with it."""
 
 
+class WorkerNotStartedError(WorkerLostError):
+    """The machine lacks something that a new process needs, such as room for a temporary folder."""
+
+
 class Worker:
     """Runs one job at a time. The first starts the process, which calls `set_up`."""
 
@@ -109,6 +113,9 @@ class Worker:
 
         try:
             await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, start))
+        except (EOFError, OSError) as error:
+            ours.close()
+            raise WorkerNotStartedError(f"No solver process starts: {error}. Nothing has changed.") from error
         except BaseException:
             ours.close()
             raise

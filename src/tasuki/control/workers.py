@@ -25,7 +25,7 @@ import structlog
 
 from tasuki import priorities
 from tasuki.control.mirrors import Mirror, Sent, Update
-from tasuki.control.worker import Worker, WorkerLostError
+from tasuki.control.worker import Worker, WorkerLostError, WorkerNotStartedError
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.place import Network, NoRoom, RoomMade, Routing
@@ -86,6 +86,7 @@ class Workers:
         )
         self._prompt_tenants: set[str] = set()
         self._is_closed = False
+        self._has_failed_to_start = False
         self._start_up_to("prompt split", self._prompt_splitters)
         self._start_up_to("split", min(_FEWEST_READY, self.splitters) - self._prompt_splitters)
         self._start_up_to("place", min(_FEWEST_READY, self.placers))
@@ -103,6 +104,15 @@ class Workers:
     @property
     def idle_routers(self) -> int:
         return len(self._idle["route"])
+
+    async def can_be_started(self) -> bool:
+        """Say whether new workers can be had. If a start has failed, that takes another try."""
+        if self._has_failed_to_start:
+            trial = Worker(self._context, _do_not_set_up)
+            with contextlib.closing(trial), contextlib.suppress(WorkerLostError):
+                await trial.run(os.getpid)
+                self._has_failed_to_start = False
+        return not self._has_failed_to_start
 
     def close(self) -> None:
         """End every job, and each later one. Their callers may be requests, which outlive the workers."""
@@ -213,6 +223,7 @@ class Workers:
         try:
             return await member.worker.run(job)
         except WorkerLostError as error:
+            self._has_failed_to_start |= isinstance(error, WorkerNotStartedError)
             log.warning("worker lost", job=member.kind, why=repr(error.__cause__))
             self._dismiss(member)
             raise
@@ -269,6 +280,10 @@ def _set_up(fabric: bytes, kind: Kind) -> None:
     _pickled_fabric = fabric
     if kind == "split":
         priorities.become_solver()
+
+
+def _do_not_set_up() -> None:
+    return
 
 
 @cache

@@ -74,6 +74,13 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
         if node in state.tallies and state.tallies[node].boot != tally.boot:
             accounts.retire_node(state, node, now_s)
         counts = {name: each for name, each in tally.counts.items() if is_kept(state, name)}
+        for name, in_backup in state.tallies.get(node, Tally()).counts.items():
+            if name in counts or is_kept(latest, name):
+                continue
+            if name in tally.deleted:  # It was deleted since, and the node has yet to forget its counts.
+                counts[name] = in_backup
+            else:
+                add_to_totals(state, name, counts=in_backup)
         state.tallies[node] = replace(state.tallies.get(node, Tally(boot=tally.boot)), counts=counts)
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         counts_so_far = latest.totals.get(name, Totals()).counts

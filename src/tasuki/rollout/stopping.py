@@ -23,7 +23,7 @@ from tasuki.rollout.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, comm
 from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, keep_room_of_detour
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Stage, State
+from tasuki.rollout.state import Deployment, Generation, Stage, State, Tally
 
 
 def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
@@ -137,9 +137,20 @@ def _unsaved(situation: Situation) -> list[str]:
         for register in sorted(empty.keepers):
             switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
             unsaved.append(f"the register {register} on {switches}")
-    if silent := {copy.switch for copy in counting_copies(state)} - situation.observed.dead:
+    counting = {copy.switch for copy in counting_copies(state)} | _silent_racks(situation)
+    if silent := counting - situation.observed.dead:
         unsaved.append(f"the latest counts on {', '.join(sorted(silent))}")
     return unsaved
+
+
+def _silent_racks(situation: Situation) -> set[str]:
+    """Return the racks out of reach that have routes, and have not given their final counts for them."""
+    state, silent = situation.state, set()
+    for generation in state.generations.values():
+        for rack in situation.endpoints_of(generation):
+            if not situation.up(rack) and generation.number not in state.tallies.get(rack, Tally()).closed:
+                silent.add(rack)
+    return silent
 
 
 def _sleep(now: Callable[[], Situation], duration_s: float) -> Procedure[None]:

@@ -4,8 +4,8 @@ A leader writes several times a second. The others poll, and bid once the head h
 while. A bid swaps the very value that stood still, so it fails if the leader has written since.
 The while is short if the leader's machine says that its process is gone.
 
-A leader that reaches the store and no controller writes on, but asks for relief. Another then bids if it does
-reach one. So the lead goes where it is of use, and stays put while no controller is left for anyone.
+A leader that reaches no controller, or can start no solver, writes on but asks for relief. Another then bids
+if it can do both. So the lead goes where it is of use, and stays put while nobody could do better.
 """
 
 import asyncio

@@ -63,6 +63,8 @@ class Fence:
         self._give_up_s = give_up_s
         self._turn = asyncio.Lock()
         self._why_ended = ""
+        self._written_at_s = time.monotonic()
+        self._attempts: set[asyncio.Timeout] = set()
 
     async def write(self, write: Write) -> None:
         async with self._turn:
@@ -89,6 +91,16 @@ class Fence:
         self._why_ended = self._why_ended or why
         self.ended.set()
 
+    def abandon(self, why: str) -> None:
+        """End the term, and with it the calls that are waiting for the store. Their outcome is unknown."""
+        self.end(why)
+        while self._attempts:
+            self._attempts.pop().reschedule(0)
+
+    def is_out_of_touch(self, *, for_s: float) -> bool:
+        """Say whether a write is waiting for the store, and none has landed for so long."""
+        return self._turn.locked() and time.monotonic() >= self._written_at_s + for_s
+
     def check(self) -> None:
         if self.ended.is_set():
             self._fail(self._why_ended)
@@ -103,19 +115,30 @@ class Fence:
             raise
         if found != new:
             self._fail("another has taken the lead")
-        self._head = head
+        self._head, self._written_at_s = head, time.monotonic()
 
     async def _persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         give_up_at = None
         while True:
             self.check()
             try:
-                return await attempt()
+                return await self._unless_abandoned(attempt)
             except UnavailableError as error:
                 give_up_at = give_up_at or time.monotonic() + self._give_up_s
                 if time.monotonic() >= give_up_at:
                     self._fail(f"the store is out of reach ({error})")
             await asyncio.sleep(_RETRY_PAUSE_S)
+
+    async def _unless_abandoned(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        try:
+            async with asyncio.timeout(None) as interruption:
+                self._attempts.add(interruption)
+                return await attempt()
+        except TimeoutError:
+            self.check()
+            raise
+        finally:
+            self._attempts.discard(interruption)
 
     def _fail(self, why: str) -> NoReturn:
         self.end(why)

@@ -78,6 +78,14 @@ class Term:
         """Tell the others with each write from now on whether one that is better placed should take over."""
         self._fence.needs_relief = is_needed
 
+    def is_out_of_touch(self, *, for_s: float) -> bool:
+        """Say whether the store has taken no write for so long, not even a heartbeat."""
+        return self._fence.is_out_of_touch(for_s=for_s)
+
+    def abandon(self, why: str) -> None:
+        """End the term at once, and wait for no answer of the store's."""
+        self._fence.abandon(why)
+
     async def resign(self) -> None:
         """End the term, so that the next leader need not wait. Never raises."""
         with suppress(DeposedError, TimeoutError):

@@ -9,13 +9,14 @@ that each begin with their own number.
 
 import errno
 import struct
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from tasuki.cluster.etcd.wal import LogPosition, committed_position, is_log_damaged
 
 _PAGE = struct.Struct("<QHHI")  # its number, its kind, how many elements it has, how many more pages it takes
-_HEADER = struct.Struct("<16x16xQ24xQQ")  # the root page, the transaction, the checksum
+_HEADER = struct.Struct("<16x16xQ16xQQQ")  # the root page, the number of pages, the transaction, the checksum
 _BRANCH_ELEMENT = struct.Struct("<8xQ")  # a page
 _LEAF_ELEMENT = struct.Struct("<IIII")  # whether it is a bucket, where its key is, the sizes of key and value
 _BRANCH, _LEAF = 1, 2
@@ -46,10 +47,29 @@ def is_damaged(data: Path) -> bool:
         return error.errno == errno.EIO
 
 
+def restore_length(data: Path) -> bool:
+    """Give a database back the unused pages that were cut off its end. Returns whether there were any.
+
+    etcd runs without them, and holds the right keys. But it sends the whole file to a member that lags, and
+    fails at that for ever. Its member must not be running.
+    """
+    with suppress(OSError, struct.error), database_file(data).open("r+b") as database:
+        if (header := _header_in_force(database)) is None:
+            return False
+        page_bytes, _, pages = header
+        if (size_bytes := database.seek(0, 2)) >= pages * page_bytes:
+            return False
+        database.truncate(size_bytes + -size_bytes % page_bytes)  # etcd reads zeros there in any case.
+        if _is_database_whole(database):
+            database.truncate(pages * page_bytes)
+            return True
+    return False
+
+
 def _is_database_whole(database: BinaryIO) -> bool:
     if (header := _header_in_force(database)) is None:
         return False
-    page_bytes, root = header
+    page_bytes, root, _ = header
     to_visit, visited = [root], set()
     while to_visit:
         number = to_visit.pop()
@@ -64,17 +84,17 @@ def _is_database_whole(database: BinaryIO) -> bool:
     return bool(buckets)
 
 
-def _header_in_force(database: BinaryIO) -> tuple[int, int] | None:
-    """Return the size of a page and the root's number, or None if neither header is whole."""
+def _header_in_force(database: BinaryIO) -> tuple[int, int, int] | None:
+    """Return the size of a page, the root's number and the count of pages, or None if no header is whole."""
     whole = []
     for at in (0, *_PAGE_SIZES_BYTES):
         database.seek(at)
         header = database.read(_HEADER.size).ljust(_HEADER.size, b"\0")
-        root, transaction, checksum = _HEADER.unpack(header)
+        root, pages, transaction, checksum = _HEADER.unpack(header)
         if _fnv(header[_PAGE.size : -8]) == checksum:
             page_bytes = int.from_bytes(header[24:28], "little")
             if at in (0, page_bytes):
-                whole.append((transaction, page_bytes, root))
+                whole.append((transaction, page_bytes, root, pages))
     return max(whole)[1:] if whole else None
 
 

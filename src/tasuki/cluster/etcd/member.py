@@ -15,7 +15,7 @@ import structlog
 
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, until_found_damaged
-from tasuki.cluster.etcd.damage import committed_before_damage, database_file
+from tasuki.cluster.etcd.damage import committed_before_damage, database_file, restore_length
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
@@ -81,6 +81,8 @@ class Member:
 
     async def admit(self, release: Callable[[], None]) -> None:
         """Call `release`, which lets `command` run, once that is safe (see `admission`)."""
+        if await asyncio.to_thread(restore_length, self._disk):
+            log.warning("a store member's database had been cut short", name=self._name)
         if not self._in_doubt():
             await self._give_the_lead_to_the_sounder()
         founding = await self._wait_for_admission() if self._in_doubt() else False

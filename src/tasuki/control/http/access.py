@@ -29,6 +29,8 @@ from tasuki.wire.directory import Directory
 LARGEST_DEPLOYMENT_BYTES = 64 << 20
 LARGEST_BODY_BYTES = 1 << 20
 BODY_TIMEOUT_S = 60.0
+FIND_LEADER_WITHIN_S = 2.0
+"""The caller is better off with another orchestrator than with one that is cut off from the store."""
 LONG_ANSWER_BYTES = 256 << 10
 HAS_ARRIVED = "has_arrived"
 """Set in a request's scope once all of it is here. Most are by the time they are read, and need no timer."""
@@ -162,7 +164,10 @@ async def confirmed_leader(request: Request) -> Leader:
         own = server.leader
         await own.term.confirm()
         return own
-    leader = await current_leader(server.store)
+    try:
+        leader = await asyncio.wait_for(current_leader(server.store), FIND_LEADER_WITHIN_S)
+    except TimeoutError:
+        raise UnavailableError("This orchestrator does not lead, and its store does not answer.") from None
     if leader in (None, str(server.settings.directory.orchestrators[server.settings.name])):
         raise UnavailableError("No orchestrator leads at present.")
     query = request.scope["query_string"].decode("latin-1")

@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from tasuki.errors import UnavailableError
+from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store.backends.interface import KeyRange, Usage, Write
+from tasuki.store.backends.sqlite_mark import Mark
 
 T = TypeVar("T")
 
@@ -20,6 +21,7 @@ _SET_UP = """
     PRAGMA synchronous = FULL;
     PRAGMA journal_size_limit = 8388608;
     CREATE TABLE IF NOT EXISTS pairs (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS changes (id INTEGER PRIMARY KEY, count INTEGER NOT NULL);
 """
 
 
@@ -28,6 +30,7 @@ class SqliteStore:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._mark = Mark(path)
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._connection: sqlite3.Connection | None = None
         self._files: list[tuple[int, int] | None] = []
@@ -54,6 +57,12 @@ class SqliteStore:
                 ranges = [(keys.start, keys.end) for keys in write.deletes]
                 database.executemany("DELETE FROM pairs WHERE key >= ? AND key < ?", ranges)
                 database.executemany("REPLACE INTO pairs VALUES (?, ?)", [(key, new), *write.puts.items()])
+                changes = _count_of_changes(database)
+                if write.puts or write.deletes:
+                    changes += 1
+                    database.execute("REPLACE INTO changes VALUES (0, ?)", (changes,))
+            if self._identify_files() == self._files:
+                self._mark.write(changes)
             return new
 
         return await self._run(transaction)
@@ -91,6 +100,9 @@ class SqliteStore:
             if self._identify_files() != self._files:
                 raise FileNotFoundError("its files have been deleted or replaced")
             return outcome
+        except DamagedError:
+            self._disconnect()
+            raise
         except (sqlite3.Error, OSError) as error:
             self._disconnect()
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
@@ -98,8 +110,10 @@ class SqliteStore:
     def _connect(self) -> sqlite3.Connection:
         """Makes no empty store in place of one that it has had. That is for a restore to do."""
         url = f"{self._path.absolute().as_uri()}?mode={'rw' if self._files else 'rwc'}"
+        marked = self._mark.read_before_opening()
         self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)
         self._connection.executescript(_SET_UP)
+        self._mark.require(marked=marked, found=_count_of_changes(self._connection))
         self._files = self._identify_files()
         return self._connection
 
@@ -118,6 +132,10 @@ def _identity(path: Path) -> tuple[int, int] | None:
     except FileNotFoundError:
         return None
     return status.st_dev, status.st_ino
+
+
+def _count_of_changes(database: sqlite3.Connection) -> int:
+    return int(database.execute("SELECT coalesce(max(count), 0) FROM changes").fetchone()[0])
 
 
 def _get(database: sqlite3.Connection, key: str) -> bytes | None:

@@ -1,0 +1,105 @@
+"""A leader that can do nothing for its callers lets them go to another."""
+
+import asyncio
+import contextlib
+import socket
+from types import SimpleNamespace
+
+import pytest
+
+from tasuki.control import orchestrator
+from tasuki.errors import DeposedError
+from tasuki.store import Timing, campaign, open_store
+from tasuki.store.fence import HEAD_KEY, Head
+from tasuki.wire.directory import Address
+from tests.support.waiting import PATIENCE_S, until
+
+QUICK = Timing(heartbeat_s=0.02, silence_s=0.1, give_up_s=3600)
+
+
+class Severable:
+    """A real store, whose calls hang while it is cut off."""
+
+    def __init__(self, store):
+        self.store, self.is_connected = store, asyncio.Event()
+        self.is_connected.set()
+
+    def __getattr__(self, name):
+        async def call(*arguments, **options):
+            await self.is_connected.wait()
+            return await getattr(self.store, name)(*arguments, **options)
+
+        return call
+
+
+@pytest.fixture
+async def store(tmp_path):
+    async with open_store(f"sqlite:{tmp_path / 'db'}") as opened:
+        yield Severable(opened)
+
+
+@pytest.fixture
+async def term(store):
+    leading = await campaign(store, "a", "", timing=QUICK)
+    yield leading
+    store.is_connected.set()
+    await leading.resign()
+
+
+@contextlib.asynccontextmanager
+async def running(coroutine):
+    task = asyncio.create_task(coroutine)
+    try:
+        yield
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+def with_another_at(address):
+    return SimpleNamespace(name="a", directory=SimpleNamespace(orchestrators={"b": Address(*address)}))
+
+
+async def test_one_that_is_cut_off_from_the_store_and_a_peer_holds_no_request(store, term, monkeypatch):
+    monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
+    # With its queue full, a listener answers no further connection.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as peer,
+        socket.create_connection(peer.getsockname()),
+    ):
+        store.is_connected.clear()
+        async with running(orchestrator._give_way_when_cut_off(term, with_another_at(peer.getsockname()))):
+            waiting = asyncio.gather(term.commit({"key": b""}), term.confirm(), return_exceptions=True)
+            assert [type(each) for each in await asyncio.wait_for(waiting, PATIENCE_S)] == [DeposedError] * 2
+
+
+async def test_one_whose_peers_are_in_reach_waits_for_the_store(store, term, monkeypatch):
+    monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
+    monkeypatch.setattr(orchestrator, "CUT_OFF_AFTER_S", PATIENCE_S)
+    looks = []
+    async with await asyncio.start_server(
+        lambda _, writer: looks.append(writer.close()), "127.0.0.1"
+    ) as peer:
+        store.is_connected.clear()
+        settings = with_another_at(peer.sockets[0].getsockname())
+        async with running(orchestrator._give_way_when_cut_off(term, settings)):
+            await until(lambda: len(looks) > 2)
+            store.is_connected.set()
+            await term.commit({"key": b""})
+
+
+async def test_one_that_can_start_no_solver_asks_for_relief(store, term, monkeypatch):
+    async def can_be_started():
+        return False
+
+    monkeypatch.setattr(orchestrator, "LOOK_FOR_CONTROLLERS_S", 0.01)
+    leader = SimpleNamespace(
+        term=term, fleet=SimpleNamespace(controllers=lambda: [SimpleNamespace(alive=True)])
+    )
+    workers = SimpleNamespace(can_be_started=can_be_started)
+    async with (
+        running(orchestrator._ask_for_relief_while_of_no_use(leader, workers)),
+        asyncio.timeout(PATIENCE_S),
+    ):
+        while not Head.decode(await store.get(HEAD_KEY)).needs_relief:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
