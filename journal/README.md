@@ -181,6 +181,7 @@ Some of these name a part that is still open.
 - [A dry run refused writes](bug-a-dry-run-refused-writes.md)
 - [A failed atomic batch made a version](bug-a-failed-atomic-batch-made-a-version.md)
 - [A file that another user had left received the secrets](bug-a-planted-file-got-the-secrets.md)
+- [A flip that kept a silent owner wiped what its standby had run](bug-a-flip-wiped-what-a-standby-ran.md)
 - [A flipped bit spread to an etcd member that was long away, and the sound one was wiped](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A forbidden sender filled a tenant's socket](bug-a-forbidden-sender-filled-a-tenants-socket.md)
 - [A frame that grew too large got no ICMP, as its rack restarted or after it was buffered](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
@@ -194,6 +195,7 @@ Some of these name a part that is still open.
 - [A kept CRC's parameters went to another hash](bug-a-kept-crc-went-to-another-hash.md)
 - [A kept session did not reach a new clone from egress](bug-a-kept-session-missed-new-clones.md)
 - [A late endpoint called demand excess](bug-a-late-endpoint-called-demand-excess.md)
+- [A late receipt shed excess on an idle fabric](bug-a-late-receipt-shed-excess.md)
 - [A late switch called copies excess](bug-a-late-switch-called-copies-excess.md)
 - [A late switch dropped what it caught up on](bug-a-late-switch-dropped-what-it-caught-up-on.md)
 - [A leader that could start no solver kept the lead](bug-a-leader-with-no-solvers-kept-the-lead.md)

@@ -7,7 +7,7 @@ receipts. On slow links, a tester of the receipts saw one port's excess delay th
 cause of the loss, which was not traced. It ran excess too, whose writes filled that route. And it exported every 10 ms however busy its
 machine was.
 
-**Fix.** An owner allows twice the recent lag of its receipts on top, and sheds excess unrun while they take over 0.1 s. On a busy machine
+**Fix.** An owner allows twice the recent lag of its receipts on top, and sheds excess unrun [while its writes fill the route](bug-a-late-receipt-shed-excess.md), at first whenever they took over 0.1 s. On a busy machine
 it exports every 25 or 50 ms.
 
 **Test.** `test_a_slow_route_to_the_standby_does_not_keep_stopping_the_owner` and the next in `tests/forwarding/test_standbys.py`.

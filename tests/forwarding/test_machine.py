@@ -383,9 +383,13 @@ def test_a_standby_that_once_took_over_gets_its_idle_owners_cells_again():
     scene.run()
     assert scene.progress(1)["d"].took_over
     scene.resume("b")
-    scene.prepare(second := stateful(2, "b"))
-    scene.flip(second)
-    scene.run()
+    alone = Graph(2, registers=(COUNT,))
+    run = alone.add("b", Run(0, 1), {2: (alone.add("east", Deliver(2)),)})
+    alone.add("west", Ingress(1, (1.0,)), {0: (alone.add("a", Forward(), {0: (run,)}),)})
+    for routes in (alone.routes(), stateful(3, "b")):
+        scene.prepare(routes)
+        scene.flip(routes)
+        scene.run()
     assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
 
 

@@ -1,5 +1,6 @@
 """A standby gets its owner's writes by whichever route works, and does not stand in if it has missed some."""
 
+import math
 from collections import deque
 from itertools import product
 
@@ -11,7 +12,7 @@ from tasuki.forwarding.messages import Claim
 from tasuki.forwarding.packets import EXCESS, record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
-from tests.support.graphs import COUNT, VNI, Graph, stateful
+from tests.support.graphs import COUNT, VNI, Graph, square, stateful
 from tests.support.network import datagram, frame
 
 SEEDS = range(8)
@@ -281,18 +282,46 @@ def test_a_slow_route_to_the_standby_does_not_keep_stopping_the_owner():
         assert tick < 5 * lag_ticks or scene.nodes["b"].cells(COUNT.id).values[0] == scene.sent
 
 
-def test_excess_is_shed_unrun_while_the_route_to_the_standby_is_slow():
+@pytest.mark.parametrize("is_full", [False, True])
+def test_excess_is_shed_unrun_only_while_writes_fill_the_route_to_the_standby(is_full):
     scene, in_flight = Scene(stateful(1, "b")), deque()
+    if is_full:
+        scene.nodes["b"].recable(square(mbps=1e-5).cabling("b"))
     for mark in (0, 0, 0, EXCESS):
         send_past_the_route(scene, mark)
         tick_with_a_slow_route(scene, in_flight, 4)
     for _ in range(3 * OVERDUE_TICKS):
         tick_with_a_slow_route(scene, in_flight, 4)
-    assert scene.counts("tenant") == {"entered": 4, "delivered": 3, "over_demand": 1}
+    assert (len(scene.delivered), scene.counts("tenant").get("over_demand", 0)) == (4 - is_full, is_full)
     assert not scene.nodes["b"].needs_tick
     send_past_the_route(scene, EXCESS)
     scene.run()
-    assert len(scene.delivered) == 4
+    assert len(scene.delivered) == 5 - is_full
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("hears_of_the_flip", ["before", "after"])
+def test_a_flip_that_keeps_a_silent_owner_keeps_what_its_standby_ran_in_the_old_routes(
+    hears_of_the_flip, seed
+):
+    scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
+    send(scene, 10)
+    scene.prepare(second)
+    scene.paused.add("b")
+    scene.traffic(10)
+    scene.run()
+    if hears_of_the_flip == "before":
+        scene.commit("west", "tenant", (1, 2))
+        scene.run()
+    fence(scene, "b")
+    scene.commit("west", "tenant", (1, 2))
+    scene.run()
+    assert len(scene.delivered) == 20
+    wake(scene, "b")
+    retry(scene)
+    send(scene, 10)
+    assert len(scene.delivered) == 30
+    assert scene.counts_are_exact()
 
 
 @pytest.mark.parametrize("running", "bd")
@@ -361,23 +390,27 @@ def test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_al
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("has_taken_over", [False, True])
-def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_taken_over, seed, monkeypatch):
+@pytest.mark.parametrize("has_missed_writes", [False, True])
+def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_missed_writes, seed, monkeypatch):
     scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
     send(scene, 10)
-    if has_taken_over:
-        fence(scene, "b")
+    if has_missed_writes:
+        fence(scene, "d")
         send(scene, 10)
-        wake(scene, "b")
+        wake(scene, "d")
+        retry(scene)
+        scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+        scene.nodes["b"].take("d", math.inf)
+        scene.nodes["b"].take("c", math.inf)
     scene.prepare(second)
     cells, copies = scene.nodes["b"].cells(COUNT.id), []
     snapshot = cells.snapshot
     monkeypatch.setattr(cells, "snapshot", lambda: copies.append(1) or snapshot())
-    scene.traffic(0 if has_taken_over else 5)
+    scene.traffic(0 if has_missed_writes else 5)
     scene.flip(second)
-    scene.run(scene.rng, steps=1000 * has_taken_over)
+    scene.run(scene.rng, steps=1000 * has_missed_writes)
     send(scene, 10)
-    assert len(copies) == has_taken_over
+    assert len(copies) == has_missed_writes
     assert scene.progress(2)["d"].confirmed == {COUNT.id}
     assert scene.nodes["d"].cells(COUNT.id).values == cells.values
     assert len(scene.delivered) == scene.sent

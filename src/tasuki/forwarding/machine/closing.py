@@ -84,6 +84,7 @@ class Closing:
             elif isinstance(action, Deliver):
                 vertex.holding = self._must_wait(vertex)
             self._traffic.open(vertex)
+        self._carry_take_overs(generation.vertices)
         self.examine([*generation.vertices, *self._yet_to_run])
 
     def examine(self, vertices: Iterable[Vertex]) -> None:
@@ -219,8 +220,23 @@ class Closing:
         """Stamps and exports what has been written to a `Run`'s registers, by packets and by `orders`."""
         generation, action = run.generation, run.entry.action
         reported = len(generation.took_over)
-        self.export(self._registers.note_use(run, orders, standby=isinstance(action, Run) and action.standby))
-        self.changed |= len(generation.took_over) > reported
+        updates = list(
+            self._registers.note_use(run, orders, standby=isinstance(action, Run) and action.standby)
+        )
+        self.export(updates)
+        if run.gate:
+            run.gate.unstamped_export_bytes += sum(len(update.cells) for update in updates)
+        if len(generation.took_over) > reported:
+            self.changed = True
+            self._carry_take_overs(self._registers.sharing(run))
+
+    def _carry_take_overs(self, vertices: Iterable[Vertex]) -> None:
+        """Has a standby take over in the next generation too. Its stamps then outrank that one's owner's."""
+        for vertex in vertices:
+            if self._registers.inherits_a_take_over(vertex):
+                self.note_use(vertex, {})
+                if (segment := vertex.segment_to_claim) is not None:
+                    self._traffic.to_claim.append((vertex.generation, segment))
 
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes those that waited for it."""

@@ -205,6 +205,7 @@ class NodeMachine:
                 self._traffic.stop_entering(generation)
                 self._closing.examine(generation.vertices)
             elif not generation.awake and generation.number in generations:
+                generation.predecessor = max((n for n in generations if n < generation.number), default=None)
                 if generation.number < newest:
                     self._rebinding.supersede(generation)
                 self._wake(generation)

@@ -43,6 +43,7 @@ class Lot:
     stamps: dict[str, Stamp]
     pieces: list[Batch]
     on_outcome: Callable[[bool], None] | None = None
+    exported_bytes: int = 0
     is_urgent: bool = False
     ticks: int = 0
 
@@ -65,6 +66,7 @@ class Gate:
     is_overdue: bool = False
     is_slow: bool = False
     lag_ticks: int = 0
+    unstamped_export_bytes: int = 0
 
     @property
     def has_begun(self) -> bool:
@@ -366,6 +368,7 @@ class Generation:
         watched = [vertex for vertex in self.vertices if vertex.entry.watched]
         self.senders_of_writes = {hop: vertex for vertex in watched for hop in vertex.hops()}
         self.gates: dict[str, Gate] = {}
+        self.predecessor: int | None = None  # The one that was committed just before it.
         self._add_gates(watched)
 
     def _add_gates(self, watched: list[Vertex]) -> None:

@@ -24,8 +24,10 @@ from tasuki.forwarding.messages import Receipt, Stamp
 OVERDUE_TICKS = 6
 # A route that is slow, and not dead, must not stop its owner. So twice its recent lag is allowed on top.
 _MOST_LAG_TICKS = 60
-# From this lag on, excess is shed unrun. Its writes would hold up the receipts for all other packets.
-_SLOW_TICKS = 2
+_LEAST_LAG_TICKS = 2
+# Once the writes that await a receipt would take their link so long, excess is shed unrun. Its own writes
+# would hold up the receipts for all other packets.
+_LONGEST_BACKLOG_S = 0.05
 
 
 class _Outlook(enum.IntEnum):
@@ -83,7 +85,10 @@ class Receipts:
         """To be called once all that packets have written is exported. They may have left nothing to wait."""
         waiting = [gate for gate in self._traffic.busy_gates if gate.unstamped]
         for gate in dict.fromkeys((*waiting, *(gate for gate in used if not gate.is_open))):
-            gate.lots.append(Lot(self._stamps(gate), gate.unstamped))
+            gate.lots.append(
+                Lot(self._stamps(gate), gate.unstamped, exported_bytes=gate.unstamped_export_bytes)
+            )
+            gate.unstamped_export_bytes = 0
             gate.unstamped, self._traffic.busy_gates[gate] = [], None
             self.let_out(gate)
 
@@ -124,7 +129,7 @@ class Receipts:
         """Opens or shuts a gate, as its routes are now. All that the loop has done must be accounted for."""
         if self.is_out_of_date(gate):
             gate.is_open = not gate.is_open
-            gate.left_without_receipt = self._stamps(gate)
+            gate.left_without_receipt, gate.unstamped_export_bytes = self._stamps(gate), 0
             self._set_rules(gate)
 
     def is_out_of_date(self, gate: Gate) -> bool:
@@ -141,7 +146,7 @@ class Receipts:
             if not is_safe and outlook is not _Outlook.OVERTAKEN:
                 break
             self._end(lot := gate.lots.popleft(), is_safe=is_safe)
-            if lot.ticks > max(gate.lag_ticks, _SLOW_TICKS - 1) and not gate.is_open:
+            if lot.ticks > max(gate.lag_ticks, _LEAST_LAG_TICKS - 1) and not gate.is_open:
                 gate.lag_ticks, self._lagging[gate] = min(lot.ticks, _MOST_LAG_TICKS), None
             if any(_has_finished(run) for run in gate.runs):
                 self.stirred[gate] = None
@@ -170,9 +175,16 @@ class Receipts:
         if gate.is_overdue != (_is_late(gate) and outlook is _Outlook.IN_TOUCH):
             gate.is_overdue = not gate.is_overdue
             self.stirred[gate] = None
-        if gate.is_slow != (max(gate.lag_ticks, gate.lots[0].ticks if gate.lots else 0) >= _SLOW_TICKS):
+        if gate.is_slow != self._has_a_backlog(gate):
             gate.is_slow = not gate.is_slow
             self._set_rules(gate)
+
+    def _has_a_backlog(self, gate: Gate) -> bool:
+        exports = (
+            self._registers.exports_in_use(gate.registers[0], gate.runs[0].generation) if gate.lots else ()
+        )
+        rates = [self._traffic.bytes_per_s(hop.node) for export in exports for hop in export.hops()]
+        return sum(lot.exported_bytes for lot in gate.lots) > min(rates, default=0) * _LONGEST_BACKLOG_S
 
     def _set_rules(self, gate: Gate) -> None:
         for run in gate.runs:

@@ -74,6 +74,8 @@ class _Array:
         self.stamp = UNUSED
         # Whether the cells have had writes that the stamp does not stand for.
         self.has_strayed = False
+        # The last epoch that this node has given them as a standby.
+        self.own_epoch = 0
         # The highest stamp that an owner has flooded. It outlasts the generation in which that was.
         self.heard_of = UNUSED
         self.users: list[Vertex] = []
@@ -239,7 +241,10 @@ class Registers:
 
     def _is_carried_on(self, array: _Array, generation: Generation) -> bool:
         """Whether later routes have a use for these cells. If not, another holder may be running by now."""
-        return is_added(array.register.name) or bool(self.later_users(array.register.id, generation))
+        if is_added(array.register.name):
+            return True
+        has_a_later_owners = array.stamp[0] > max(2 * generation.number + 1, array.own_epoch)
+        return bool(self.later_users(array.register.id, generation)) and not has_a_later_owners
 
     def is_left_out(self, run: Vertex) -> bool:
         """Whether this is a standby's `Run`, and later routes do without its cells."""
@@ -319,10 +324,11 @@ class Registers:
     def note_use(self, run: Vertex, orders: Mapping[str, Order], *, standby: bool) -> Iterator[Update]:
         """Stamps and exports what a `Run` has written, and what `orders` have, which are by register."""
         generation = run.generation
-        epoch = 2 * generation.number + standby
         for array in self._arrays_of(run):
+            epoch = 2 * generation.number + standby
             if standby:
                 generation.took_over.add(array.register.id)
+                epoch = array.own_epoch = max(epoch, array.own_epoch)
             changes = array.cells.take_changes()
             new = (orders[array.register.id],) if array.register.id in orders else ()
             array.remember(new)
@@ -331,6 +337,24 @@ class Registers:
                 yield from array.updates(changes, new, replace=False)
             elif changes or new:
                 array.has_strayed = True
+
+    def inherits_a_take_over(self, run: Vertex) -> bool:
+        """Whether a standby has taken over in the generation before, of which this one's routes know nothing.
+
+        Its owner would go on from cells that lack those writes.
+        """
+        generation, action = run.generation, run.entry.action
+        if not (isinstance(action, Run) and action.standby and generation.awake and generation.predecessor):
+            return False
+        for array in self._arrays_of(run):
+            has_taken_over = array.stamp[0] == array.own_epoch == 2 * generation.predecessor + 1
+            hands_over = any(
+                isinstance(user.entry.action, Export) and user.generation is generation
+                for user in array.users
+            )
+            if has_taken_over and not hands_over:
+                return True
+        return False
 
     def raise_stamps(self, register_ids: Iterable[str], generation: Generation) -> Iterator[Update]:
         """Has an owner export although it has no changes, so that it gets a new receipt."""

@@ -161,6 +161,9 @@ class Traffic:
         self._neighbours[link], self._most_bytes[neighbour] = neighbour, most_bytes
         self._mbps[neighbour] = mbps
 
+    def bytes_per_s(self, neighbour: str) -> float:
+        return (self._mbps.get(neighbour) or math.inf) * 1e6 / 8
+
     def send(self, neighbour: str, item: Batch | Message) -> None:
         """Puts a message or a piece in its deployment's queue for a neighbour."""
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]
