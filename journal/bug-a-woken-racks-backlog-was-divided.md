@@ -7,10 +7,10 @@ When the hop came, the older entry's packets went first.
 
 **Fix.** An old `Ingress` keeps all its packets while the new one could only buffer them.
 
-**What is left.** The same case still reordered a flow in 3 of 24 wakings, which is no less often. Once, again, just one turn was passed. So this was one cause of several.
-By reading, a turn that has entered the new `Ingress` and comes back from a dying link is buffered there, and the old `Ingress`'s later packets then go first. No rig has shown that.
+**A second cause.** The case still reordered a flow in 3 of 24 wakings. A turn that had entered the new `Ingress` and came back from a dying link was buffered there, behind the old `Ingress`'s later packets.
+What a dead link gives back now goes first. One run of the case had no reordering in 24 wakings, but that was before this fix was whole, so the case is a weak witness. In one of those wakings the backlog was lost, and counted.
 
-**Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` in `tests/forwarding/test_order.py`.
+**Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` and the next, in `tests/forwarding/test_order.py`.
 
 **Cost.** Such packets keep their generation open until a hop returns or a leader resumes them.
 

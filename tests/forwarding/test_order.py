@@ -9,6 +9,7 @@ from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.messages import Stuck
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
+from tests.forwarding.test_rebinding import retry
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateless
 from tests.support.network import Step, datagram, frame
 
@@ -354,6 +355,27 @@ def test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop
     let_them_go_while_more_come(scene)
     scene.prepare(stateless(3))
     scene.commit("west", "tenant", (1, 2, 3))
+    ticks(scene, 8)
+    assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+
+
+@pytest.mark.parametrize("dying", ["a", "ac"])
+def test_a_turn_of_a_backlog_that_comes_back_from_a_dead_link_stays_ahead_of_the_rest(dying):
+    scene = Scene(stateless(1))
+    cut_off_and_buffer(scene, 3 * TURN_PACKETS)
+    scene.prepare(stateless(2))
+    west = scene.nodes["west"]
+    west.commit("tenant", (1, 2))
+    while not any(outbox.packet_bytes for outbox in west.waiting.values()):
+        west.tick()
+        west.advance()
+    for switch in dying:
+        west.end_session(switch)
+        scene.nodes[switch].end_session("west")
+    scene.pump("west")
+    for _ in range(3):
+        retry(scene)
+    let_them_go_while_more_come(scene)
     ticks(scene, 8)
     assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
 

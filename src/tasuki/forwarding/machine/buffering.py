@@ -33,6 +33,7 @@ class NoRoute(NamedTuple):
 class _Lot(NamedTuple):
     number: int
     batch: Batch
+    has_come_back: bool = False
 
 
 class _Sweep(NamedTuple):
@@ -62,6 +63,10 @@ class PacketBuffer:
         """A number that is lower for the place whose first packets have waited longer."""
         return self._lots[end][0].number
 
+    def has_come_back(self, end: NoRoute) -> bool:
+        """Whether a place's first packets had been sent on already, and so are older than any that had not."""
+        return end in self._lots and self._lots[end][0].has_come_back
+
     def places_of(self, vertex: Vertex) -> list[NoRoute]:
         """The groups of an entry at which packets are buffered."""
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
@@ -83,7 +88,7 @@ class PacketBuffer:
             return False
         lots = self._lots[end]
         number = lots[0].number
-        lots.appendleft(_Lot(number, lots.pop().batch))
+        lots.appendleft(_Lot(number, lots.pop().batch, has_come_back=True))
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:

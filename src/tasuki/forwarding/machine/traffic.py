@@ -359,7 +359,7 @@ class Traffic:
             return False
         self._taking_a_backlog = entrance
         self.open(entrance)
-        turn_bytes = 0
+        turn_bytes = self._send_returned(entrance) if places else 0
         while places and turn_bytes < TURN_BYTES:
             oldest = min(places, key=lambda place: (place.vertex.entered_in, self.buffer.oldest_lot(place)))
             batch = self.buffer.take(oldest)
@@ -374,6 +374,16 @@ class Traffic:
             self.buffer.news = True  # If the entrance has lost its way, others must see to what is left.
         self.open(entrance)
         return bool(places)
+
+    def _send_returned(self, entrance: Vertex) -> int:
+        """Sends a turn of what a dead link has given back, which may be the first part of a backlog."""
+        turn_bytes = 0
+        for place in self.buffer.places_of(entrance):
+            may_go = entrance.next_hop(place.group) and place.group not in entrance.flushing
+            while may_go and turn_bytes < TURN_BYTES and self.buffer.has_come_back(place):
+                turn_bytes += (batch := self.buffer.take(place)).frame_bytes
+                self._send_on(entrance, place.group, [batch])
+        return turn_bytes
 
     def has_new_entrance(self, vertex: Vertex) -> bool:
         """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets.
@@ -646,7 +656,11 @@ class Traffic:
         for (tag, group), of_group in by_group.items():
             if (vertex := self.vertices.get(tag)) is None:
                 continue
-            if are_oldest and (place := NoRoute(vertex, group)) in self.buffer:
+            place = NoRoute(vertex, group)
+            waits_at_a_port = (
+                vertex.vni is not None and not vertex.drops(group) and not vertex.next_hop(group)
+            )
+            if are_oldest and (waits_at_a_port or self._is_backed_up(vertex, group)):
                 for piece in reversed(of_group):
                     if not self.buffer.put_first(place, piece):
                         self._count_out(tag, "no_path", piece.packets)
