@@ -113,6 +113,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
+- [A rack's death drops the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [A write that a switch cannot apply pins its deployment](bug-a-failing-write-pins-its-deployment.md)
@@ -190,6 +191,7 @@ Some of these name a part that is still open.
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
 - [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)
 - [A held version was shown as if it served](bug-a-held-version-was-shown-as-live.md)
+- [A hop that returned passed a deep queue at a register](bug-a-returning-hop-passed-a-deep-queue.md)
 - [A hung worker stopped every decision](bug-a-hung-worker-stopped-the-leader.md)
 - [A jumbo frame overran the log](bug-a-jumbo-frame-overruns-the-log.md)
 - [A kept CRC's parameters went to another hash](bug-a-kept-crc-went-to-another-hash.md)

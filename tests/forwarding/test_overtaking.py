@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from tasuki.fabric import Endpoint
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
 from tests.forwarding.test_machine import Scene
@@ -75,6 +76,27 @@ def test_a_switch_drops_what_it_has_yet_to_send_for_a_source_that_may_take_a_bac
     assert (delivered(scene), lost(scene)) == (expected, 1 - len(expected))
 
 
+def queued_on_a_switch_that_loses_its_rack(switches) -> list[int]:
+    scene = Scene(with_a_long_backup().routes())
+    endpoints = {**scene.fabric.endpoints, "west": Endpoint("west", switches)}
+    scene.nodes["a"].recable(replace(scene.fabric, endpoints=endpoints).cabling("a"))
+    send(scene)
+    for batch in scene.queues.pop(("west", "a")):
+        scene.nodes["a"].receive_packets("west", batch.records)
+    scene.kill("west")
+    scene.run()
+    return delivered(scene)
+
+
+def test_a_switch_keeps_the_queue_of_a_rack_that_has_no_other():
+    assert queued_on_a_switch_that_loses_its_rack(("a",)) == [0]
+
+
+@pytest.mark.xfail(reason="Its switch cannot tell a dead rack from one that has taken a backup.", strict=True)
+def test_a_switch_keeps_the_queue_of_a_rack_that_has_died():
+    assert queued_on_a_switch_that_loses_its_rack(("a", "c")) == [0]
+
+
 def on_the_backup() -> Scene:
     scene = Scene(with_a_long_backup().routes())
     scene.cut("west", "a")
@@ -98,6 +120,20 @@ def test_a_hop_that_returns_waits_for_the_packets_that_are_on_the_backup():
     send(scene)
     scene.run()
     assert delivered(scene) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("slow", "cd")
+def test_a_hop_that_returns_waits_for_as_long_as_a_queue_on_the_backup_takes(slow):
+    scene = on_the_backup()
+    scene.paused.add(slow)
+    send(scene)
+    bring_the_first_hop_back(scene)
+    for _ in range(2 * FLUSH_WAIT_TICKS):
+        scene.tick("west")
+        scene.run()
+    scene.resume(slow)
+    scene.run()
+    assert delivered(scene) == [0, 1]
 
 
 def stuck_on_the_backup() -> Scene:

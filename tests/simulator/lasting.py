@@ -20,8 +20,8 @@ class LastingWorld(ReturningWorld):
 
     def __init__(self, seed: int, log: Callable[[str], None] | None, setting: tenants.Setting) -> None:
         super().__init__(seed, log, setting)
-        # The registers for whose cells flows have waited, with the count and the stamp that those had.
-        self._out_of_reach: dict[str, tuple[int, int]] = {}
+        # The registers for whose cells flows have waited, each with what those held, and a mark of its own.
+        self._out_of_reach: dict[str, dict[str, int]] = {}
 
     def run(self) -> None:
         self._pass(self.rng.uniform(3, 6), self.storm)
@@ -41,12 +41,9 @@ class LastingWorld(ReturningWorld):
             else:
                 self.wiring.start(name)
         self.come_to_rest()
-        for register, (count, writes) in self._out_of_reach.items():
-            machines = [self.wiring.processes[name].machine for name in self._with_the_cells(register)]
-            counts = [machine.cells(register).values.get("packets", 0) for machine in machines]
-            are_kept = min(counts, default=0) >= count and all(
-                each.stamp(register)[1] >= writes for each in machines
-            )
+        for register, marked in self._out_of_reach.items():
+            kept = [self._values(name, register) for name in self._with_the_cells(register)]
+            are_kept = kept and all(values.get(key, 0) >= marked[key] for values in kept for key in marked)
             expect(are_kept, NO_DROPS, f"flows waited for the cells of {register}, and then did without")
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=self.endpoints_died)
 
@@ -135,11 +132,17 @@ class LastingWorld(ReturningWorld):
         return False
 
     def _has_cells(self, release: Release, island: set[str]) -> bool:
+        """Cells that are in reach will do if they hold the same as the latest, whatever their stamp."""
         for register in (each.id for segment in release.chain.segments for each in segment.registers):
-            if (holders := self._with_the_cells(register)) and island.isdisjoint(holders):
-                self._out_of_reach[register] = min(
-                    (each.cells(register).values.get("packets", 0), each.stamp(register)[1])
-                    for each in (self.wiring.processes[name].machine for name in holders)
-                )
+            holders = self._with_the_cells(register)
+            latest = [self._values(name, register) for name in holders]
+            if holders and not any(self._values(name, register) in latest for name in island):
+                for values in latest:
+                    values["mark"] = 1
+                self._out_of_reach[register] = dict(min(latest, key=lambda values: values.get("packets", 0)))
                 return False
         return True
+
+    def _values(self, switch: str, register: str) -> dict[str, int] | None:
+        cells = self.wiring.processes[switch].machine.cells(register)
+        return None if cells is None else cells.values

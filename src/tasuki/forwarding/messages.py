@@ -96,12 +96,14 @@ class Flushed(_Message, frozen=True):
     """Answers a `Flush`, back along its trail. `trail` has the nodes that come after the receiver.
 
     If it `is_in_vain`, earlier packets are left to a later generation, and so must later ones be.
+    If it `is_queued`, the `Flush` waits for a link behind earlier packets, and the real answer is to come.
     """
 
     generation: int
     serial: int
     trail: tuple[str, ...]
     is_in_vain: bool = False
+    is_queued: bool = False
 
 
 class Overtaken(_Message, frozen=True):

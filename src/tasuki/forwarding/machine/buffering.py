@@ -64,7 +64,7 @@ class PacketBuffer:
         return self._lots[end][0].number
 
     def has_come_back(self, end: NoRoute) -> bool:
-        """Whether a place's first packets had been sent on already, and so are older than any that had not."""
+        """Whether a place's first packets had been sent on already, and so are older than the others."""
         return end in self._lots and self._lots[end][0].has_come_back
 
     def places_of(self, vertex: Vertex) -> list[NoRoute]:

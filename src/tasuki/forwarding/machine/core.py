@@ -133,7 +133,7 @@ class NodeMachine:
 
     def recable(self, cabling: Cabling) -> None:
         """Takes on new links, and a new budget and MTU. Generations that it holds keep the MTU they had."""
-        self._traffic.endpoints = cabling.endpoints
+        self._traffic.endpoints, self._single_homed = cabling.endpoints, cabling.single_homed
         for neighbour, mbps in cabling.mbps.items():
             most_bytes = cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES
             self._traffic.add_link(neighbour, most_bytes, mbps)
@@ -365,7 +365,7 @@ class NodeMachine:
         self._traffic.loop.forget_markers(self._traffic.links[neighbour])
         self._offered.pop(neighbour, None)
         for generation in self._generations.values():
-            if not has_left:
+            if not (has_left or neighbour in self._single_homed):
                 self._overtaking.lose_source(generation, neighbour)
             self._rebinding.lose(generation, neighbour)
             self._needs_retry |= neighbour in generation.recovering

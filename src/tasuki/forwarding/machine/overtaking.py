@@ -27,12 +27,19 @@ from tasuki.forwarding.messages import Flush, Flushed, Overtaken
 
 # Long enough for a silent neighbour on the old way to be fenced, and its packets to take a backup.
 FLUSH_WAIT_TICKS = 30
+# That begins again while the packets only wait for a link. Ports are limited before a queue is this long.
+_LONGEST_WAIT_TICKS = 300
 
 
 @dataclass(slots=True)
 class _Wait:
     serial: int
     ticks_left: int = FLUSH_WAIT_TICKS
+    waited_ticks: int = 0
+
+    def note_queue(self) -> None:
+        if self.waited_ticks < _LONGEST_WAIT_TICKS:
+            self.ticks_left = FLUSH_WAIT_TICKS
 
 
 class Overtaking:
@@ -66,6 +73,7 @@ class Overtaking:
     def tick(self) -> None:
         for place, wait in list(self._waits.items()):
             wait.ticks_left -= 1
+            wait.waited_ticks += 1
             if not place.vertex.is_open:
                 self._stop_waiting(place)
             elif wait.ticks_left:
@@ -103,6 +111,12 @@ class Overtaking:
                 vertex.generation.number, hop.entry, self._waits[place].serial, (self._traffic.node,)
             )
             self._traffic.send(hop.node, flush)
+            if self._has_a_queue(vertex, hop):
+                self._waits[place].note_queue()
+
+    def _has_a_queue(self, vertex: Vertex, hop: Hop) -> bool:
+        outbox = self._traffic.waiting.get(hop.node)
+        return outbox is not None and outbox.holds_packets_of(vertex.tag)
 
     def _pass_on(self, vertex: Vertex, flush: Flush) -> None:
         """Sends a `Flush` after an entry's packets. Only an `Ingress` has more than one group to follow."""
@@ -117,6 +131,8 @@ class Overtaking:
             if hop := self._live_hop_in_use(vertex, group):
                 trail = (*flush.trail, self._traffic.node)
                 self._traffic.send(hop.node, Flush(flush.generation, hop.entry, flush.serial, trail))
+                if self._has_a_queue(vertex, hop):
+                    self._receive_answer(vertex.generation, replace(answer, is_queued=True))
                 return
         self._receive_answer(vertex.generation, answer)
 
@@ -126,7 +142,9 @@ class Overtaking:
                 self._traffic.send(neighbour, replace(answer, trail=answer.trail[:-1]))
             return
         for place, wait in list(self._waits.items()):
-            if wait.serial == answer.serial and place.vertex.is_open:
+            if wait.serial == answer.serial and answer.is_queued:
+                wait.note_queue()
+            elif wait.serial == answer.serial and place.vertex.is_open:
                 if answer.is_in_vain:
                     place.vertex.left_to_a_resume |= {place.group}
                     self._closing.changed = True
