@@ -128,6 +128,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [One tenant's idle counters slow everyone's edits](bug-idle-counters-slow-every-edit.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
+- [The packet-ins that a term holds as it ends are lost](bug-a-term-ends-with-packet-ins-in-hand.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -138,6 +139,7 @@ Some of these name a part that is still open.
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
 - [A Write of 117 KB took gigabytes in the leader](bug-a-small-batch-filled-the-leader.md)
+- [A backlog of packet-ins crowded digests out](bug-a-backlog-of-packet-ins-crowded-digests-out.md)
 - [A backup beside an upgrade took the state folder, and could end the cluster](bug-a-backup-took-the-folder-in-an-upgrade.md)
 - [A backup cleared the mark of excess](bug-a-backup-cleared-the-mark-of-excess.md)
 - [A backup's bid took the primary's rights away](bug-a-backup-took-the-primarys-rights.md)
@@ -288,9 +290,11 @@ Some of these name a part that is still open.
 - [A saved version that was split again kept the old counts](bug-a-saved-version-split-again-kept-old-counts.md)
 - [A second cluster on one etcd took the first over](bug-a-second-cluster-took-over-an-etcd.md)
 - [A segment passed the limit on work](bug-a-segment-passed-the-limit-on-work.md)
+- [A shrink gave a row the bucket of its earlier life](bug-a-shrink-gave-a-row-the-bucket-of-its-earlier-life.md)
 - [A signed field caused a refusal](bug-a-signed-field-caused-a-refusal.md)
 - [A silent peer delayed the news that nodes were down](bug-a-silent-peer-delayed-news-of-nodes.md)
 - [A silent rack hid the packets that a restore lost](bug-a-silent-rack-hid-what-a-restore-lost.md)
+- [A silent store let a newcomer be the primary](bug-a-silent-store-let-a-newcomer-be-the-primary.md)
 - [A silent store member or orchestrator showed as down only after 8 s](bug-a-silent-store-member-showed-after-8-s.md)
 - [A slow leader never finished an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [A slow planned stop lost every tenant's registers](bug-slow-stop-loses-registers.md)
@@ -382,6 +386,7 @@ Some of these name a part that is still open.
 - [An old word of stuck packets held a port back for 2 s](bug-an-old-word-of-stuck-packets-held-a-port.md)
 - [An old word of stuck packets held flows up after a healing](bug-an-old-word-of-stuck-packets-held-flows-up.md)
 - [An owner let out packets before it noticed a cut, and their writes were lost](bug-an-owner-ran-on-before-it-noticed-a-cut.md)
+- [An undo after a change of leader sent old digests again](bug-an-undo-after-a-change-of-leader-sent-old-digests.md)
 - [An undo brought a deleted deployment back](bug-an-undo-revived-a-deleted-deployment.md)
 - [An undo brought back rows that its version never had](bug-an-undo-brought-back-deleted-rows.md)
 - [An undo discarded every write once a meter had rates](bug-an-undo-dropped-a-controllers-rows.md)

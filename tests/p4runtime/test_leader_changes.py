@@ -6,14 +6,17 @@ import sqlite3
 import time
 from contextlib import ExitStack, closing
 
+import grpc
 import pytest
+from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.cluster.etcd import find_etcd
 from tasuki.forwarding.cpu_port import LONGEST_WAIT_S
-from tasuki.wire.p4runtime import relay
+from tasuki.wire.p4runtime import calls, relay
 from tests.p4runtime import test_externs
 from tests.p4runtime.conftest import Switch
 from tests.p4runtime.test_externs import members_of
@@ -47,6 +50,25 @@ def test_a_newcomer_that_reaches_a_new_leader_first_does_not_take_the_primarys_p
     assert newcomer.bid(1).election_id.low == 100
     assert newcomer.write((INSERT, entry)) == ["PERMISSION_DENIED"]
     assert switch.controller().bid(100).status.code == 0
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
+def test_nor_does_one_that_comes_after_a_relay_has_given_up_a_leader_whose_store_was_silent(tmp_path):
+    with running_rig(tmp_path, "etcd") as rig, ExitStack() as stack:
+        switch = deployed(rig, stack)
+        primary = switch.primary()
+        members = [name for name, each in rig.cluster.processes().items() if each.role == "store"]
+        metadata = (*primary.options["metadata"], (calls.RELAYED, "1"))
+        rig.cluster.signal(signal.SIGSTOP, *members)
+        try:
+            with pytest.raises(grpc.RpcError):  # This is what its relay would do.
+                primary.stub.Capabilities(
+                    p4r.CapabilitiesRequest(), metadata=metadata, timeout=relay.PROBE_TIMEOUT_S
+                )
+            primary.close()
+        finally:
+            rig.cluster.signal(signal.SIGCONT, *members)
+        assert switch.controller().bid(1).election_id.low == 10
 
 
 def test_each_packet_out_enters_once_though_the_leader_dies_with_some(switch, tmp_path):
@@ -141,8 +163,9 @@ def test_so_they_do_a_change_of_leader(switch, tmp_path):
     time.sleep(2 * LONGEST_WAIT_S)
     switch.rig.cluster.signal(signal.SIGKILL, cluster.leader)
     switch.rig.cluster.signal(signal.SIGCONT, *cluster.orchestrators.keys() - {cluster.leader})
+    assert [next_packet() for _ in range(5)] == [frame(9, mark=mark) for mark in range(5)]
     switch.send(frame(9, mark=5))
-    assert list(iter(next_packet, frame(9, mark=5))) == [frame(9, mark=mark) for mark in range(5)]
+    assert next_packet() == frame(9, mark=5)
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])

@@ -42,3 +42,15 @@ def test_buckets_follow_their_rows_to_other_cells_and_leave_nothing_behind():
         cells.apply(cells.records_for([index], row << 152 | row))
     cells.move_to({7: 1, 8: 0, 10: 2, 11: 3})
     assert cells.nonzero() == {index: row << 152 | row for index, row in ((0, 8), (1, 7), (2, 10))}
+
+
+@pytest.mark.parametrize("earlier_us", [5, 2**48 - 5])
+@pytest.mark.parametrize(("earlier", "later"), [(0, 20), (20, 0), (10, 20), (20, 10)])
+def test_a_row_that_was_deleted_and_inserted_again_keeps_the_buckets_that_it_last_used(
+    earlier, later, earlier_us
+):
+    cells, emptied = BucketCells(192, 2), 7 << 152 | 9 << 104 | 50
+    cells.apply(cells.records_for([earlier], 7 << 152 | earlier_us << 104 | 1))
+    cells.apply(cells.records_for([later], emptied))
+    cells.move_to({7: 0})
+    assert cells.nonzero() == {0: emptied}

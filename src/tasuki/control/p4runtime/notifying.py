@@ -105,6 +105,8 @@ class _DigestPump:
         self._list_ids = itertools.count(time.time_ns())  # An earlier leader's are not used again.
         self._receivers: list[Hashable] = []
         self._read_since_s = 0.0
+        self._looked_s = -math.inf
+        """When it last looked at the routes for a controller. A host that joins was not missed before."""
         self._fetches: dict[_Host, asyncio.Task[None]] = {}
         self._wanted_s: dict[_Host, float] = {}
         self._fetched_through_us: LRUCache[_Host, int] = LRUCache(_REMEMBERED_HOSTS)
@@ -190,7 +192,8 @@ class _DigestPump:
                 self._fetches.pop(host).cancel()
                 del self._wanted_s[host]
         for host in hosts - self._fetches.keys():
-            self._fetches[host] = self._tasks.create_task(self._keep_fetching(host))
+            self._fetches[host] = self._tasks.create_task(self._keep_fetching(host, self._looked_s))
+        self._looked_s = now_s if self._receivers else -math.inf
 
     async def _gathering_times_us(self) -> dict[str, int]:
         """Say, by table, for how long an earlier leader may have held a digest without sending it."""
@@ -200,13 +203,14 @@ class _DigestPump:
                 times_us[digest.table] = config.max_timeout_ns // 1000
         return times_us
 
-    async def _keep_fetching(self, host: _Host) -> None:
+    async def _keep_fetching(self, host: _Host, joined_s: float) -> None:
         while True:
             await self._switch.controllers.outlast_doubt()
             after_us = self._fetched_through_us.get(host, 0)
             try:
                 gathered_us = {} if after_us else await self._gathering_times_us()
-                read_for_us = round(min(time.monotonic() - self._read_since_s, LONGEST_ABSENCE_S) * 1e6)
+                since_s = max(self._read_since_s, joined_s)
+                read_for_us = round(min(time.monotonic() - since_s, LONGEST_ABSENCE_S) * 1e6)
                 fetched = await self._switch.leader.fleet.fetch_digests(
                     *host, after_us, gathered_us, read_for_us
                 )

@@ -1,5 +1,6 @@
 """Who may call, and which orchestrator answers. The leader does; any other passes the call on to it."""
 
+import asyncio
 import contextlib
 import math
 import time
@@ -17,7 +18,7 @@ from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import Leader
 from tasuki.control.p4runtime import batches, configs, ports, streams
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Pipelines, Switch
+from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.values import invalid
@@ -118,7 +119,9 @@ class P4RuntimeServer:
             return
 
         began_s = time.monotonic()
-        await leader.term.confirm()
+        is_a_probe = method is service.CAPABILITIES and calls.header(call, calls.RELAYED)
+        with self._probed(leader, call) if is_a_probe else contextlib.nullcontext():
+            await leader.term.confirm()
         situation = leader.situation()
         if (caller := access.caller_with(self._server, situation.state, token)) is None:
             raise _unknown_token()
@@ -133,6 +136,32 @@ class P4RuntimeServer:
             switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
             async with self._turn(context.tenant, method):
                 await _HANDLERS[method](switch, call)
+
+    @contextlib.contextmanager
+    def _probed(self, leader: Leader, call: Call) -> Iterator[None]:
+        """A relay whose probe the store holds up, or fails, ends its streams. Its controller has not left."""
+
+        def note_stall() -> None:
+            name = calls.header(call, calls.DEPLOYMENT)
+            for (epoch, deployment), controllers in self._controllers.items():
+                found = leader.state.deployments.get(deployment)
+                if epoch == leader.term.epoch and found and found.name == name:
+                    controllers.note_stall(time.monotonic())
+
+        began_s, timer = time.monotonic(), asyncio.get_running_loop().call_later(STALL_S, note_stall)
+        try:
+            yield
+        except errors.UnavailableError:
+            note_stall()
+            raise
+        except asyncio.CancelledError:
+            if time.monotonic() > began_s + STALL_S / 2:  # It may have spent the rest of its time on the way.
+                note_stall()
+            raise
+        finally:
+            timer.cancel()
+            if time.monotonic() > began_s + STALL_S:
+                note_stall()
 
     async def _pass_on(self, method: Method, call: Call, relay: Relay, metadata: Mapping[str, str]) -> None:
         """A relay holds each request whole, so a tenant's calls are counted and take turns here too."""

@@ -39,7 +39,7 @@ from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 
 MOST_QUEUED = 256
-"""Of the messages that wait for one controller, and of its packet-outs."""
+"""Of the messages that wait for one controller, of those that are no packet-ins, and of its packet-outs."""
 MOST_QUEUED_BYTES = 1 << 20
 _RETRY_AFTER_S = 0.05
 _SEND_WITHIN_S = 2.0
@@ -73,6 +73,7 @@ class Controller:
         self._is_owed_standing = False
         self._responses: deque[tuple[p4r.StreamMessageResponse, Loan | None]] = deque()
         self._queued_bytes = 0
+        self._others = self._others_bytes = 0  # Of those, the ones that are no packet-ins.
         self._has_news = asyncio.Event()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
@@ -87,13 +88,18 @@ class Controller:
         return not self.has_room and time.monotonic() < self._behind_since_s + _CATCH_UP_WITHIN_S
 
     def offer(self, responses: Iterable[p4r.StreamMessageResponse], loan: Loan | None = None) -> None:
-        """Queue some messages, unless the controller is too far behind. Packet-ins come with their loan."""
-        if self.has_room:
+        """Queue some messages, unless the controller is too far behind. Packet-ins come with their loan.
+
+        A backlog of those keeps the queue full even for a fast reader, so the others have room of their own.
+        """
+        if self.has_room if loan else self._others < MOST_QUEUED and self._others_bytes < MOST_QUEUED_BYTES:
             if not self._responses:
                 self._behind_since_s = time.monotonic()
             for response in responses:
                 self._responses.append((response, loan))
-                self._queued_bytes += response.ByteSize()
+                self._queued_bytes += (size_bytes := response.ByteSize())
+                if not loan:
+                    self._others, self._others_bytes = self._others + 1, self._others_bytes + size_bytes
             self._wake()
         elif loan:
             loan.write_off(self)
@@ -135,9 +141,11 @@ class Controller:
                 response, loan = self._responses[0]
                 await calls.send(call, response)
                 self._responses.popleft()
-                self._queued_bytes -= response.ByteSize()
+                self._queued_bytes -= (size_bytes := response.ByteSize())
                 if loan:
                     loan.note_sent(self)
+                else:
+                    self._others, self._others_bytes = self._others - 1, self._others_bytes - size_bytes
             else:
                 self._is_idle.set()
                 self._has_news.clear()

@@ -34,8 +34,8 @@ CACHED_PIPELINES_BYTES = 192 << 20
 RETURN_WITHIN_S = 35.0
 """For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
 _POLL_S = 0.01
-_STALL_S = 2.0
-"""A leader that has stood still for so long may have been given up by the relays."""
+STALL_S = 2.0
+"""A leader that has stood still for so long, or kept a probe waiting, may have been given up by a relay."""
 
 
 class Pipelines:
@@ -105,14 +105,17 @@ class Controllers:
 
     def note_awake(self, now_s: float) -> None:
         """Each stream calls this twice a second, so a longer gap shows that the leader has stood still."""
-        if self._awake_s is not None and now_s - self._awake_s > _STALL_S:
+        if self._awake_s is not None and now_s - self._awake_s > STALL_S:
             self._stalled_s = now_s
         self._awake_s = now_s
+
+    def note_stall(self, now_s: float) -> None:
+        self._stalled_s = now_s
 
     def were_cut_off(self, now_s: float) -> bool:
         """Say whether streams that end now may have been ended by their relays, and not their controllers."""
         self.note_awake(now_s)
-        return self._stalled_s is not None and now_s - self._stalled_s < _STALL_S
+        return self._stalled_s is not None and now_s - self._stalled_s < STALL_S
 
     async def outlast_doubt(self) -> None:
         """After a stall, wait until the streams that their relays have given up have ended.

@@ -33,6 +33,12 @@ def _booted_us() -> int:
     return max(time.time_ns() - time.monotonic_ns() for _ in range(2)) // 1000
 
 
+def _last_used(cell: int, other: int) -> int:
+    """Times wrap round."""
+    lead_us = ((cell >> TIME_POSITION) - (other >> TIME_POSITION)) % (1 << TIME_BITS)
+    return cell if lead_us < 1 << TIME_BITS - 1 else other
+
+
 class BucketCells(Cells):
     def __init__(self, width_bits: int, size: int, booted_us: Callable[[], int] = _booted_us) -> None:
         super().__init__(width_bits, max(size, MOST_RESIZABLE_CELLS))
@@ -58,21 +64,23 @@ class BucketCells(Cells):
             super().apply(self._on_this_clock(records, page.booted_us))
 
     def move_to(self, cells_by_row: Mapping[int, int]) -> None:
-        """Move each row's buckets to the cell that the row has now. A row is named by its id."""
+        """Move each row's buckets to the cell that the row has now. A row is named by its id.
+
+        A deleted row's cell keeps its mark. So if the row has come back, its buckets are those last used.
+        """
         stride, owner_mask = words_for(self.width_bits), (1 << OWNER_BITS) - 1
         last_words = memoryview(self.values).cast("Q")[stride - 1 :: stride]
-        strangers = {
-            row & owner_mask: index
-            for row, index in cells_by_row.items()
-            if index < self.size and last_words[index] >> WORD_BITS - OWNER_BITS != row & owner_mask
-        }
-        vacated, moved, start = [], [], 0
-        while strangers and (span := self.next_written(start, self.size)):
+        homes = {row & owner_mask: index for row, index in cells_by_row.items() if index < self.size}
+        vacated, latest, start = [], dict[int, int](), 0
+        while homes and (span := self.next_written(start, self.size)):
             for index, word in zip(span, last_words[span.start : span.stop], strict=True):
-                if word and (new_index := strangers.get(word >> WORD_BITS - OWNER_BITS)) is not None:
+                if word and (home := homes.get(owner := word >> WORD_BITS - OWNER_BITS, index)) != index:
                     vacated.append(index)
-                    moved.append(self.records_for([new_index], self[index]))
+                    if home not in latest and last_words[home] >> WORD_BITS - OWNER_BITS == owner:
+                        latest[home] = self[home]
+                    latest[home] = _last_used(latest[home], self[index]) if home in latest else self[index]
             start = span.stop
+        moved = [self.records_for([home], cell) for home, cell in latest.items()]
         if moved:
             super().apply(self.records_for(vacated, 0) + b"".join(moved))
 
