@@ -12,6 +12,7 @@ from types import SimpleNamespace
 import httpx
 import pytest
 from finsy.proto import p4r
+from grpclib.exceptions import GRPCError
 
 from tasuki import p4
 from tasuki.control import entries
@@ -489,6 +490,21 @@ async def test_a_new_primary_is_told_only_after_the_edit_of_one_that_died(app, m
     app.go_on()
     assert await told_at == 2
     speaking.cancel()
+
+
+@pytest.mark.parametrize("end", ["none", "it has stopped leading", "its term is lost"])
+async def test_a_primary_whose_stream_has_ended_with_the_term_is_sent_on_and_not_denied(app, end):
+    await app.put(PLAIN.keys())
+    switch = switch_of(app)
+    controller = streams.Controller(switch)
+    switch.controllers.arbiter.bid(controller, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
+    if end == "it has stopped leading":
+        switch.context.server.leader = None
+    elif end == "its term is lost":
+        app.leader.term.abandon("another leads")
+    streams._leave(controller)
+    with pytest.raises(GRPCError if end == "none" else UnavailableError):
+        await switch.require_primary(p4r.WriteRequest(election_id={"low": 1}))
 
 
 async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):

@@ -352,7 +352,7 @@ async def _edit_program(
     has_written = bool(needed.value_sets) and (failure is None or awaited_version > 0)
     denial = None
     try:
-        switch.controllers.arbiter.require_primary(request)
+        await switch.require_primary_now(request)
     except GRPCError as error:
         if not has_written:
             raise

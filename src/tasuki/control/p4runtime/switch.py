@@ -214,7 +214,18 @@ class Switch:
         while arbiter.awaits_sender(request) and time.monotonic() < deadline_s:
             await asyncio.sleep(_POLL_S)
             self.require_access()
-        arbiter.require_primary(request)
+        await self.require_primary_now(request)
+
+    async def require_primary_now(
+        self, request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
+    ) -> None:
+        """A term's end takes its primaries' streams with it, so only a term that goes on may deny one."""
+        try:
+            self.controllers.arbiter.require_primary(request)
+        except GRPCError:
+            await self.leader.term.confirm()
+            self.require_access()
+            raise
 
     async def wait_for_what_was_cut_short(self) -> None:
         """A batch that the last leader left half done keeps its turn, for as long as it may be repeated."""
