@@ -112,21 +112,37 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
+- [A controller that misses the restore of a lost store freezes the leader](bug-a-restore-misses-a-silent-controller.md)
+- [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
+- [A leader that loses only the store's ports holds requests](bug-a-leader-without-the-store-holds-requests.md)
+- [A leaf with no uplinks can hold its rack's packets to itself](bug-a-cut-off-leaf-holds-its-racks-own-packets.md)
+- [A loss of power can hide damage to SQLite's log](bug-a-loss-of-power-hides-a-damaged-log.md)
+- [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
+- [A rack that restarts with no leader keeps only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A rack's death drops the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
+- [A restore amid failures left one packet uncounted](bug-a-restore-left-a-packet-uncounted.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
+- [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)
 - [A write that a switch cannot apply pins its deployment](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
+- [An only orchestrator makes no edit while its temporary folder is full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
+- [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
+- [Flows stop while a new standby is sent a large register](bug-flows-wait-for-a-new-standbys-cells.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
+- [Headers that only some packets gain have no room reserved](bug-some-added-headers-have-no-room.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bug-too-few-cores-for-a-full-fabric.md)
+- [On too few cores, the drops of a cut are counted late](bug-too-few-cores-delay-the-counts-of-a-cut.md)
 - [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
 - [One tenant's idle counters slow everyone's edits](bug-idle-counters-slow-every-edit.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
+- [Some programs that clone and recirculate are refused](bug-some-clones-of-later-passes-are-refused.md)
+- [Some splits turn jumbo frames away](bug-some-splits-turn-jumbo-frames-away.md)
 - [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
 - [The packet-ins that a term holds as it ends are lost](bug-a-term-ends-with-packet-ins-in-hand.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
@@ -492,6 +508,7 @@ Some of these name a part that is still open.
 - [The check of paths took an empty copy for a path](bug-the-paths-check-took-an-empty-copy-for-a-path.md)
 - [The counts of deleted rows grew until one read deposed the leader](bug-deleted-rows-counts-deposed-the-leader.md)
 - [The drain of a dead switch never ended if an edit needed it](bug-the-drain-of-a-dead-switch-never-ended.md)
+- [The end of a term denied the primary's write](bug-a-terms-end-denied-the-primarys-write.md)
 - [The end of one drain put another's switch back in service](bug-a-granted-switch-was-recalled.md)
 - [The first drop at a cut was counted late](bug-the-first-drop-at-a-cut-is-counted-late.md)
 - [The packets of a row with an empty group took another row](bug-an-empty-group-fell-to-another-row.md)

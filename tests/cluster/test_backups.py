@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from tasuki.cluster import running_cluster, running_machine
 from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.layout.machines import with_new_secrets
+from tasuki.cluster.state import Role
 from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.digests import digest
 from tasuki.errors import TasukiError
@@ -367,6 +369,36 @@ def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path)
             rig.cluster.start(name)
         eventually(lambda: not rig.client.cluster().frozen)
         assert mark_of(rig, "app", 100) == 7
+
+
+@pytest.mark.xfail(reason="Only it knows the epoch to outrank.", raises=AssertionError, strict=True)
+def test_so_it_is_while_the_controllers_are_out_of_reach(tmp_path):
+    fabric, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
+    with (
+        running_cluster(fabric, here[1], orchestrators=1, restart=False) as cluster,
+        Client.from_state(here[1]) as client,
+    ):
+        leader, controllers = client.cluster().leader, cluster.processes(Role.CONTROLLER)
+        tasuki("store", "backup", tmp_path / "file", *here).check_returncode()
+        for _ in range(3):  # The controllers follow three later leaders.
+            cluster.stop(leader)
+            cluster.start(leader)
+            followed = client.cluster().epoch
+        for name in (leader, *fabric.neighbours):
+            cluster.stop(name)
+        for file in here[1].glob("store.db*"):
+            file.unlink()
+        cluster.signal(signal.SIGSTOP, *controllers)
+        restored = tasuki("store", "restore", tmp_path / "file", "--yes", *here)
+        cluster.signal(signal.SIGCONT, *controllers)
+        restored.check_returncode()
+        for name in (*fabric.neighbours, leader):
+            cluster.start(name)
+        eventually(lambda: (status := client.cluster()).frozen or status.epoch > followed)
+        frozen = client.cluster().frozen
+        tasuki("store", "restore", tmp_path / "file", "--yes", *here).check_returncode()
+        eventually(lambda: not client.cluster().frozen)
+    assert not frozen
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ import pytest
 
 from tasuki.control import orchestrator
 from tasuki.errors import DeposedError
-from tasuki.store import Timing, campaign, open_store
+from tasuki.store import Timing, campaign, election, open_store
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.wire.directory import Address
 from tests.support.waiting import PATIENCE_S, until
@@ -40,7 +40,7 @@ async def store(tmp_path):
 
 @pytest.fixture
 async def term(store):
-    leading = await campaign(store, "a", "", timing=QUICK)
+    leading = await campaign(store, "a", "its address", timing=QUICK)
     yield leading
     store.is_connected.set()
     await leading.resign()
@@ -86,6 +86,45 @@ async def test_one_whose_peers_are_in_reach_waits_for_the_store(store, term, mon
             await until(lambda: len(looks) > 2)
             store.is_connected.set()
             await term.commit({"key": b""})
+
+
+@pytest.mark.xfail(reason="It takes that for a stall of the store.", raises=AssertionError, strict=True)
+async def test_one_that_has_lost_only_the_store_holds_no_request_once_another_leads(store, term, monkeypatch):
+    monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
+    monkeypatch.setattr(orchestrator, "CUT_OFF_AFTER_S", PATIENCE_S)
+    looks = []
+    async with await asyncio.start_server(
+        lambda _, writer: looks.append(writer.close()), "127.0.0.1"
+    ) as peer:
+        store.is_connected.clear()
+        successor = await campaign(store.store, "b", "", timing=QUICK)
+        settings, lost = with_another_at(peer.sockets[0].getsockname()), asyncio.create_task(term.lost())
+        async with running(orchestrator._give_way_when_cut_off(term, settings)):
+            await until(lambda: lost.done() or len(looks) > 10)
+        await successor.resign()
+    assert not lost.cancel()
+
+
+@pytest.mark.xfail(reason="It bids only after the whole silence.", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.3), (False, 3.5)])
+async def test_a_successor_leads_as_soon_as_is_promised(store, term, monkeypatch, is_killed, promised_s):
+    """The clock moves only while the successor sleeps. The leader fails just after a look at its head."""
+    slept_s = []
+
+    async def sleep(seconds):
+        if not slept_s:
+            await term.commit({"key": b""})
+            term.abandon("it has failed")
+        slept_s.append(seconds)
+
+    async def is_gone(_address):
+        return is_killed
+
+    monkeypatch.setattr(election, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(election, "time", SimpleNamespace(monotonic=lambda: sum(slept_s)))
+    successor = await campaign(store, "b", "", is_gone=is_gone)
+    await successor.resign()
+    assert round(sum(slept_s), 3) <= promised_s
 
 
 async def test_one_that_can_start_no_solver_asks_for_relief(store, term, monkeypatch):

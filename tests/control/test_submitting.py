@@ -518,7 +518,13 @@ async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):
     assert not DeploymentWrites("next", Stored(receipts=writes._receipts)).cut_short
 
 
-async def test_an_undo_finds_the_entries_that_an_earlier_release_kept_for_a_version(app):
+replaced_by_that_release = pytest.mark.xfail(
+    reason="Version 0.3.0 stored nothing to go back to.", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("was_replaced", [False, pytest.param(True, marks=replaced_by_that_release)])
+async def test_an_undo_finds_the_entries_that_an_earlier_release_kept_for_a_version(app, was_replaced):
     def forget_what_it_started_from(now) -> State:
         state, key = now.draft().state, version_key(now.state.named("app").id, 2)
         state.versions[key] = replace(state.versions[key], started_from=())
@@ -529,5 +535,7 @@ async def test_an_undo_finds_the_entries_that_an_earlier_release_kept_for_a_vers
     await app.put(PLAIN.keys(keep_entries=True))
     await app.leader.change(forget_what_it_started_from)
     await app.put(PLAIN.keys(route(1, 66)))
+    if was_replaced:
+        await app.leader.change(forget_what_it_started_from)
     await app.http.post(f"{PATH}/versions/2/restore")
     assert await app.rows() == [route(1, 11), route(2, 22)]

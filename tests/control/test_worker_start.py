@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 import threading
 from contextlib import closing
 from multiprocessing.context import ForkServerProcess
@@ -48,3 +50,20 @@ async def test_workers_know_when_none_starts_and_when_one_does_again(monkeypatch
         assert not await workers.can_be_started()
     with closing(workers):
         assert await workers.can_be_started()
+
+
+WITH_NO_TEMPORARY_FOLDER = """
+import asyncio, multiprocessing, os, tempfile
+from tasuki.control.worker import Worker
+
+tempfile.tempdir = "/dev/null/full"
+asyncio.run(Worker(multiprocessing.get_context("forkserver"), os.getpid).run(os.getpid))
+"""
+
+
+@pytest.mark.xfail(reason="The fork server's socket is in that folder.", raises=AssertionError, strict=True)
+def test_a_worker_starts_though_nothing_can_be_made_in_the_temporary_folder():
+    """It takes a new process, since this one's fork server may be running already."""
+    command = [sys.executable, "-c", WITH_NO_TEMPORARY_FOLDER]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert ended.returncode == 0, ended.stderr

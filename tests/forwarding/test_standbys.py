@@ -8,7 +8,7 @@ import pytest
 
 from tasuki.forwarding import Deliver, Export, Forward, Ingress, Phase, Run
 from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
-from tasuki.forwarding.messages import Claim
+from tasuki.forwarding.messages import Claim, Writes
 from tasuki.forwarding.packets import EXCESS, record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
@@ -414,6 +414,35 @@ def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_missed_write
     assert scene.progress(2)["d"].confirmed == {COUNT.id}
     assert scene.nodes["d"].cells(COUNT.id).values == cells.values
     assert len(scene.delivered) == scene.sent
+
+
+@pytest.mark.xfail(reason="The owner's gate waits for its first receipt.", raises=AssertionError, strict=True)
+def test_flows_go_on_while_a_new_standby_is_sent_the_cells():
+    """The whole copy is large and its links are slow, so it stays in them, with all that is behind it."""
+
+    def settle():
+        while links := [link for link in scene.busy_links() if not is_a_copy(scene.queues[link][0])]:
+            scene.step(*links[0])
+
+    def is_a_copy(item):
+        return isinstance(item, Writes) and item.replace
+
+    alone = Graph(1, registers=(COUNT,))
+    run = alone.add("b", Run(0, 1), {2: (alone.add("east", Deliver(2)),)})
+    alone.add("west", Ingress(1, (1.0,)), {0: (alone.add("a", Forward(), {0: (run,)}),)})
+    scene, second = Scene(alone.routes()), stateful(2, "b")
+    send(scene, 10)
+    scene.prepare(second)
+    scene.flip(second)
+    settle()
+    scene.send("west", VNI, frame(0, scene.sent))
+    for _ in range(4 * OVERDUE_TICKS):
+        settle()
+        for name in scene.nodes:
+            scene.tick(name)
+    meanwhile = len(scene.delivered)
+    scene.run()
+    assert meanwhile == len(scene.delivered) == 11
 
 
 def test_a_whole_copy_brings_the_names_of_the_orders_that_are_in_it():

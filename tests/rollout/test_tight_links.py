@@ -136,7 +136,9 @@ def test_two_spares_that_a_failure_has_delayed_do_not_wait_for_each_others_switc
     cluster.settle()
 
 
-@pytest.mark.xfail(reason="The rehearsal moves only the traffic that a drain or a flip itself must move.")
+@pytest.mark.xfail(
+    reason="The rehearsal moves only the traffic that a drain or a flip itself must move.", strict=True
+)
 def test_no_edit_is_refused_that_an_exhaustive_search_can_place():
     assert ("edit", "needless") not in needless.play(62)
 

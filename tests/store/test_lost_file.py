@@ -1,5 +1,6 @@
 """A process that has SQLite's file open notices when that is deleted or replaced."""
 
+import os
 import shutil
 
 import pytest
@@ -63,3 +64,24 @@ async def test_a_damaged_log_loses_no_commit_in_silence(tmp_path, harm):
     (crashed / "store.db-damaged").unlink(missing_ok=True)
     async with open_store(url) as store:
         assert await store.get("second") == (b"precious" if harm == "none" else None)
+
+
+@pytest.mark.xfail(reason="The mark is not synced.", raises=pytest.fail.Exception, strict=True)
+async def test_nor_does_one_that_is_damaged_in_a_loss_of_power(tmp_path, monkeypatch):
+    """The mark is then as it was when it was last synced, or at best as it was one commit earlier."""
+    running, crashed = tmp_path / "running", tmp_path / "crashed"
+    mark, synced = running / "store.db-mark", []
+    running.mkdir()
+    async with open_store(f"sqlite:{running / 'store.db'}") as store:
+        await store.swap("head", None, b"1", Write({"first": b"early"}))
+        synced.append(mark.read_bytes())
+        for name in ("fsync", "fdatasync"):
+            monkeypatch.setattr(os, name, lambda _: synced.append(mark.read_bytes()))
+        await store.swap("head", b"1", b"2", Write({"second": b"precious"}))
+        shutil.copytree(running, crashed, ignore=shutil.ignore_patterns("*-shm"))
+    (crashed / mark.name).write_bytes(synced[-1])
+    log = crashed / "store.db-wal"
+    log.write_bytes(log.read_bytes().replace(b"precious", b"Precious"))
+    async with open_store(f"sqlite:{crashed / 'store.db'}") as store:
+        with pytest.raises(DamagedError, match="are gone"):
+            await store.get("second")

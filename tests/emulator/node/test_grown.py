@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import replace
 
+import pytest
 from scapy.layers.inet import ICMP, IP, TCP, IPerror, TCPerror
 from scapy.layers.l2 import Ether
 
@@ -126,6 +127,23 @@ async def test_a_frame_that_grows_is_answered_though_its_rack_has_restarted_sinc
         await until(lambda: rig.received)
     assert answers(rig) == [(VNI, 5)]
     assert Ether(rig.received[0][8:])[ICMP].nexthopmtu == TENANT_MTU_BYTES - TUNNEL_BYTES - 14
+
+
+@pytest.mark.xfail(reason="Only its process had the frame to quote.", raises=AssertionError, strict=True)
+async def test_so_it_is_if_its_rack_has_crashed(start_rig):
+    rig = await start_rig(segments=tunnel_segment, elsewhere={"west"})
+    with socket_keeper_apart(rig.directory.nodes["west"].process_probe):
+        west = await rig.start_late("west")
+        await rig.flip(stateless(1, deliver_to=rig.deliver_to, growth_bytes=TUNNEL_BYTES))
+        asyncio.get_running_loop().remove_reader(west._hosts._notices)  # The report comes too late for it.
+        rig.send(frame_to(WRAPPED, 5, TENANT_MTU_BYTES))
+        await until(lambda: rig.counts()["too_big"])
+        rig.kill("west")
+        await rig.start_late("west")
+        await rig.flip(stateless(2, deliver_to=rig.deliver_to, growth_bytes=TUNNEL_BYTES))
+        rig.send(frame_to(WRAPPED, 6, TENANT_MTU_BYTES))
+        await until(lambda: (VNI, 6) in answers(rig))
+    assert answers(rig) == [(VNI, 5), (VNI, 6)]
 
 
 def growing_on_a(generation, *, by, **options):

@@ -1,0 +1,13 @@
+# Open: a controller that misses the restore of a lost store freezes the leader
+
+**Seen.** The store is lost, and is restored while a controller runs on out of reach. When that returns, the leader freezes. A second
+restore thaws it.
+
+**Cause.** The restore [bids above the epochs of the controllers that answer](bug-a-restored-cluster-stayed-frozen.md). The other has
+followed a later one, which is just what a leader would see on a store that was rolled back by mistake.
+
+**Fix.** None tried.
+
+**Test.** `test_so_it_is_while_the_controllers_are_out_of_reach` in `tests/cluster/test_backups.py` is expected to fail.
+
+**Found by.** The developer of the fixes for the operator's tools.
