@@ -331,6 +331,7 @@ Some of these name a part that is still open.
 - [A stopped cluster's backup rolled registers back, unreported](bug-a-stopped-clusters-backup-rolled-registers-back.md)
 - [A store member that kept crashing let an old disk vote, and an acknowledged write was lost](bug-crashing-member-let-an-old-disk-vote.md)
 - [A store that lacked only writes went unnoticed](bug-an-old-store-hid-later-writes.md)
+- [A store that moved to a new cluster file kept the old one's homes and machines](bug-a-moved-store-kept-its-old-homes.md)
 - [A stranger passed the check of who listens](bug-a-stranger-passed-the-check-of-the-listener.md)
 - [A stranger's junk got a tenant shed](bug-junk-got-a-tenant-shed.md)
 - [A stream ended after several changes of leader](bug-a-stream-ended-after-several-leaders.md)
@@ -357,6 +358,7 @@ Some of these name a part that is still open.
 - [A woken owner ran its whole backlog, and then dropped it](bug-a-woken-owner-dropped-its-backlog.md)
 - [A woken rack sent the newer part of its backlog first](bug-a-woken-racks-backlog-was-divided.md)
 - [A woken switch counted its lost packets as `no_path`](bug-a-woken-switch-blamed-no-path.md)
+- [A woken switch read a session that had ended, and its stale packets met a register late](bug-a-woken-switch-read-an-ended-session.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
 - [A worker's start that was cancelled ended the fork server, and other jobs failed](bug-a-cancelled-start-ended-the-fork-server.md)
 - [A write during a pause missed the serving version's own rows](bug-a-write-missed-the-serving-versions-own-rows.md)

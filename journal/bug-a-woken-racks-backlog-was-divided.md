@@ -8,7 +8,9 @@ When the hop came, the older entry's packets went first.
 **Fix.** An old `Ingress` keeps all its packets while the new one could only buffer them.
 
 **A second cause.** The case still reordered a flow in 3 of 24 wakings. A turn that had entered the new `Ingress` and came back from a dying link was buffered there, behind the old `Ingress`'s later packets.
-What a dead link gives back now goes first. One run of the case had no reordering in 24 wakings, but that was before this fix was whole, so the case is a weak witness. In one of those wakings the backlog was lost, and counted.
+What a dead link gives back now goes first. 
+**A third.** The first turns took the leaf that had returned first. When the preferred one followed, nothing waited: an entry that began on its backup had not noted that, and a backlog ignored a `Flush` anyway.
+Both are mended: `test_the_rest_of_a_ports_backlog_waits_too_before_it_takes_the_hop_that_has_returned` in `tests/forwarding/test_overtaking.py`.
 
 **Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` and the next, in `tests/forwarding/test_order.py`.
 

@@ -25,7 +25,7 @@ from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.place import Network
 from tasuki.rollout import Observed, Situation, State
 from tasuki.rollout.hardware import changes
-from tasuki.rollout.hardware.records import FabricChange, Machine, Step, Topology, pack
+from tasuki.rollout.hardware.records import FabricChange, Home, Machine, Step, Topology, pack
 from tasuki.software import THIS_SOFTWARE
 from tasuki.store import Backup, read_backup
 from tasuki.workload import clos
@@ -346,6 +346,15 @@ def test_a_change_of_model_still_waits_for_its_machines_after_a_restore():
     state = ledger.load_state(recovery.ledger_after_restore(copy, FABRIC, ledger.changes(State(), replaced)))
     wait = changes.waiting_for(Situation(Network(state.topology.planned()), state, Observed(), 0.0))
     assert "restarted" in str(wait)
+
+
+def test_a_store_that_moves_to_another_cluster_file_leaves_its_homes_and_machines_behind():
+    replaced, homes = State(), {"s": Home("new", 1, {})}
+    replaced.set_topology(Topology(pack(FABRIC), homes={"s": Home("old", 9, {})}))
+    replaced.machines["old"] = Machine(THIS_SOFTWARE)
+    copy, values = Backup(1, schema.migration({}), []), ledger.changes(State(), replaced)
+    state = ledger.load_state(recovery.ledger_after_restore(copy, FABRIC, values, homes=homes, is_moved=True))
+    assert (state.topology.homes, state.machines) == (homes, {})
 
 
 def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path):

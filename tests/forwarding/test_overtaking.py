@@ -1,5 +1,6 @@
 """Within one set of routes, no packet meets a register after a later one of its flow."""
 
+import math
 from dataclasses import replace
 
 import pytest
@@ -7,8 +8,9 @@ import pytest
 from tasuki.fabric import Endpoint
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
+from tasuki.forwarding.messages import Recall
 from tests.forwarding.test_machine import Scene
-from tests.forwarding.test_order import ticks
+from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
 from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
 from tests.support.network import frame
 
@@ -134,6 +136,29 @@ def test_a_hop_that_returns_waits_for_as_long_as_a_queue_on_the_backup_takes(slo
     scene.resume(slow)
     scene.run()
     assert delivered(scene) == [0, 1]
+
+
+def test_the_rest_of_a_ports_backlog_waits_too_before_it_takes_the_hop_that_has_returned():
+    scene = Scene(with_a_long_backup().routes())
+    cut_off_and_buffer(scene, 3 * TURN_PACKETS)
+    scene.prepare(with_a_long_backup(2).routes())
+    scene.cut("west", "a")
+    west = scene.nodes["west"]
+    west.commit("tenant", (1, 2))
+    for _ in range(3):
+        west.tick()
+        west.advance()
+        if west.waiting["c"].packet_bytes:
+            break
+    assert west.waiting["c"].packet_bytes
+    assert west.needs_turn
+    scene.nodes["a"].receive("west", Recall(2))
+    for message in scene.nodes["a"].take("west", math.inf):
+        west.receive("a", message)
+    scene.pump("west")
+    run_without(scene, ("c", "d"))
+    ticks(scene, 8)
+    assert delivered(scene) == list(range(scene.sent))
 
 
 def stuck_on_the_backup() -> Scene:

@@ -113,7 +113,10 @@ def restore(
     directory = blueprint.directory(StateFolder(state))
     nodes = directory.nodes if len(blueprint.machines) > 1 else {}
     fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(nodes)
-    ledger_after = partial(recovery.ledger_after_restore, copy, fabric, homes=homes)
+    is_moved = bool(claim := blueprint.claim_on_store) and _on_store(
+        state, partial(store.belongs_to_another, cluster=claim)
+    )
+    ledger_after = partial(recovery.ledger_after_restore, copy, fabric, homes=homes, is_moved=is_moved)
 
     async def replace_content(opened: "Store") -> None:
         epoch = await highest_epoch(directory)

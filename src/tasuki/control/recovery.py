@@ -66,15 +66,21 @@ def homes_of(nodes: Mapping[str, NodeAddresses]) -> dict[str, Home]:
 
 
 def ledger_after_restore(
-    copy: Backup, fabric: Fabric, replaced: Mapping[str, bytes], *, homes: Mapping[str, Home] | None = None
+    copy: Backup,
+    fabric: Fabric,
+    replaced: Mapping[str, bytes],
+    *,
+    homes: Mapping[str, Home] | None = None,
+    is_moved: bool = False,
 ) -> dict[str, bytes]:
     """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one.
 
     The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`.
     A copy that does not fit it is refused. With the `homes` of its nodes `fabric` is stored too, since a lost
     store may have been all that could tell a machine which starts from the cluster file of a change.
+    If the store `is_moved` from another cluster file, that one's homes and machines go.
     """
-    saved, topology = state_of(copy), ledger.topology_of(replaced)
+    saved, topology = state_of(copy), None if is_moved else ledger.topology_of(replaced)
     if topology:
         fabric = replace(topology, drained_links=frozenset()).planned()
     ours, theirs = lineage.of(replaced), lineage.of(copy.values)

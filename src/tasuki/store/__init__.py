@@ -12,7 +12,7 @@ backends                   get, scan and compare-and-swap: all that SQLite and e
 from tasuki.store.backends.interface import Store, TlsFiles, Usage
 from tasuki.store.backends.urls import open_store
 from tasuki.store.backup import Backup, read_backup, read_ledger, read_store, repair, restore, write_backup
-from tasuki.store.election import Timing, campaign, current_leader
+from tasuki.store.election import Timing, belongs_to_another, campaign, current_leader
 from tasuki.store.term import Term
 
 __all__ = [
@@ -22,6 +22,7 @@ __all__ = [
     "Timing",
     "TlsFiles",
     "Usage",
+    "belongs_to_another",
     "campaign",
     "current_leader",
     "open_store",

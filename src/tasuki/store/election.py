@@ -54,6 +54,11 @@ async def current_leader(store: Store) -> str | None:
     return (Head.decode(value).address or None) if value else None
 
 
+async def belongs_to_another(store: Store, cluster: str) -> bool:
+    value = await store.get(HEAD_KEY)
+    return value is not None and Head.decode(value).cluster not in ("", cluster)
+
+
 async def campaign(
     store: Store,
     name: str,

@@ -136,6 +136,18 @@ def test_after_a_standstill_no_packet_is_taken_before_python_has_heard_of_it(new
     assert (TAG, Event.ARRIVED + IN, 1) in bench.loop.take_counts()
 
 
+def test_a_session_that_ended_after_its_events_were_given_is_not_read():
+    with contextlib.closing(Bench(python_datapath, fence_s=0.02)) as bench:
+        bench.far_ends[IN].sendall(packets(b"stale"))
+        bench.far_ends[IN].shutdown(socket.SHUT_WR)
+        time.sleep(0.02)
+        shared = bench.datapath._shared
+        shared.read_clock()
+        shared.handlers[bench.near_ends[IN].fileno()](select.EPOLLIN)
+        assert not bench.loop.take_counts()
+        assert bench.upcalls() == [(Upcall.ENDED, IN, b"")]
+
+
 def test_packets_do_not_wait_behind_register_writes(new_bench):
     bench = new_bench()
     bench.feed(frame(frames.WRITES, b"cells") + packets(b"after"))

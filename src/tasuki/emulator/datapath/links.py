@@ -202,7 +202,7 @@ class Link:
     # Reading
 
     def _serve(self, events: int) -> None:
-        if events & _ENDED:
+        if events & _ENDED or (self._quiet() > WATCH and self._has_ended()):
             # This node may have been fenced while it was not running, so what is unread is stale.
             self._end_session()
             return
@@ -210,6 +210,12 @@ class Link:
             self._write_unsent()
         if events & select.EPOLLIN and not self._stalled:
             self._read()
+
+    def _has_ended(self) -> bool:
+        """Asks again, since the node may have stood still after it was given a socket's events."""
+        poller = select.poll()
+        poller.register(self._socket, select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def _read(self) -> None:
         try:

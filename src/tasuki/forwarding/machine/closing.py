@@ -359,7 +359,7 @@ class Closing:
         if not vertex.holding:
             self.order_wait_ticks.pop(vertex, None)
         self._refuse_while_stuck(vertex)
-        if self._awaits_resumers(vertex):
+        if self._awaits_resumers(vertex) or self._traffic.keeps_backlog_for_a_flush(vertex):
             return
         is_entrance = isinstance(vertex.entry.action, Ingress)
         if is_entrance and vertex not in self.releasing and self._traffic.take_backlog(vertex):

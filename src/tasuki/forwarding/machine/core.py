@@ -676,6 +676,8 @@ class NodeMachine:
         for neighbour in sorted(generation.unbound - generation.dead):
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.give_up(neighbour)
+        for vertex in generation.vertices:
+            self._overtaking.review(vertex)  # It may have to begin on a backup.
         self._closing.wake(generation, self._generations)
         self._has_opened_ports |= bool(self._traffic.strays.lots)
 

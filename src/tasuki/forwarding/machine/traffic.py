@@ -348,6 +348,14 @@ class Traffic:
         self._behind_a_backlog.add(entrance)
         self.open(entrance)
 
+    def keeps_backlog_for_a_flush(self, entrance: Vertex) -> bool:
+        """Whether an `Ingress` waits to change its hop, and a backlog must not take the new one."""
+        if not (entrance.flushing and entrance.has_input and entrance.vni is not None):
+            return False
+        if has_backlog := any(self.entrance_for(place) is entrance for place in self.buffer.places()):
+            self.back_up(entrance)
+        return has_backlog
+
     def take_backlog(self, entrance: Vertex) -> bool:
         """Lets one turn's worth of a port's buffered packets enter again, oldest first. Says if any are left.
 

@@ -1,5 +1,6 @@
 /* Sessions with neighbours. The twin of tasuki.emulator.datapath.links. */
 #include "datapath.h"
+#include <poll.h>
 #include <sys/socket.h>
 
 /* As in tasuki.emulator.datapath.frames. */
@@ -301,9 +302,14 @@ static void read_link(Datapath *self, Link *link) {
     take_frames(self, link);
 }
 
+static bool has_ended(Link *link) {
+    return poll(&(struct pollfd){link->socket, POLLRDHUP, 0}, 1, 0) > 0;
+}
+
 void serve_link(Datapath *self, Link *link, u32 events) {
-    /* This node may have been fenced while it was not running, so what is unread is stale. */
-    if (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) {
+    /* This node may have been fenced while it was not running, so what is unread is stale. So may `events` be. */
+    bool was_quiet = self->now - link->heard_at > WATCH * self->fence_s;
+    if (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR) || (was_quiet && has_ended(link))) {
         end_session(self, link);
         return;
     }
