@@ -537,6 +537,7 @@ Some of these name a part that is still open.
 - [While `tasuki up` still counted as starting, one signal or one death lost every register](bug-a-signal-during-the-start-lost-registers.md)
 - [Wide digests held up the leader](bug-wide-digests-stalled-the-leader.md)
 - [With `copies: 1`, one crash emptied a register](bug-one-copy-crash-emptied-registers.md)
+- [With no leader, a rack's restart held up the flows between other racks](bug-a-racks-restart-held-up-other-flows.md)
 - [With no leader, a short pause ended a register's replication](bug-a-short-pause-ended-replication.md)
 - [With no leader, one dead relay ended a register's replication](bug-a-dead-relay-ended-replication.md)
 - [With no leader, the crash of an owner's domain stopped every flow](bug-the-crash-of-an-owners-domain-stops-its-flows.md)

@@ -21,9 +21,13 @@ class Bind(_Message, frozen=True):
 
 
 class Unbind(_Message, frozen=True):
-    """The sender will never use this generation on this session."""
+    """The sender will never use this generation on this session.
+
+    One that `has_restarted` has held none so recent since, and so cannot say that there are later routes.
+    """
 
     generation: int
+    has_restarted: bool = False
 
 
 class Recall(_Message, frozen=True):

@@ -113,6 +113,7 @@ class NodeMachine:
         self.recable(fabric.cabling(name))
         self._generations = self._traffic.generations
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
+        self._newest_held = 0
         self._committed: dict[str, Commit] = {}
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
@@ -654,6 +655,7 @@ class NodeMachine:
         generation = Generation(routes, routes.first_tags.get(self._name, 0))
         self._bind_segments(generation)
         self._generations[generation.number] = generation
+        self._newest_held = max(self._newest_held, generation.number)
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
         self._note_change()
         return generation
@@ -727,7 +729,7 @@ class NodeMachine:
         elif isinstance(message, Unbind):
             self._offered[neighbour].discard(message.generation)
         elif isinstance(message, Recall | Invite | Rebind):
-            self._traffic.send(neighbour, Unbind(message.generation))
+            self._traffic.send(neighbour, Unbind(message.generation, self._newest_held < message.generation))
 
     def _receive_from_lost(self, neighbour: str, generation: Generation, message: Message) -> None:
         if isinstance(message, Recall | Invite | Rebind):
@@ -737,7 +739,8 @@ class NodeMachine:
             self._traffic.send(neighbour, Unbind(generation.number))
         if isinstance(message, Bind | Unbind) and neighbour in generation.recovering:
             self._rebinding.give_up(generation, neighbour)
-            self._dead_ends.give_up(generation, neighbour)
+            if not (isinstance(message, Unbind) and message.has_restarted):
+                self._dead_ends.give_up(generation, neighbour)
         self._awaited = None
 
     def _receive_about(

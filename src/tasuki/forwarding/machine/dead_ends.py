@@ -6,7 +6,8 @@ switch's buffer, perhaps half processed, and be lost as that switch catches up w
 
 But a switch learns at once that a hop is gone for good: the neighbour answers, and no longer has the
 generation. It tells the entries before it, and the ingress then buffers, where any version can take over.
-That holds up the port's packets that could still be delivered too. So it ends if no new routes come.
+That holds up the port's packets that could still be delivered too. So it ends if no new routes come,
+and does not begin for a neighbour that has merely restarted.
 """
 
 from tasuki.forwarding.entries import TO_STANDBY, Hop, Ingress
