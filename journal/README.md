@@ -125,11 +125,14 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)
+- [A woken rack's backlog can be passed](bug-a-woken-racks-backlog-was-divided.md)
 - [A write that a switch cannot apply pins its deployment](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
 - [An only orchestrator makes no edit while its temporary folder is full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
 - [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
+- [Counts were once repeated after a standby's machine had been frozen](bug-a-frozen-standby-once-repeated-counts.md)
+- [Demand was lost at full size, on a host that kept its cores waiting](bug-demand-was-lost-at-full-size.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows stop while a new standby is sent a large register](bug-flows-wait-for-a-new-standbys-cells.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
@@ -356,7 +359,6 @@ Some of these name a part that is still open.
 - [A version was not read as it was submitted](bug-a-version-was-not-read-as-submitted.md)
 - [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
 - [A woken owner ran its whole backlog, and then dropped it](bug-a-woken-owner-dropped-its-backlog.md)
-- [A woken rack sent the newer part of its backlog first](bug-a-woken-racks-backlog-was-divided.md)
 - [A woken switch counted its lost packets as `no_path`](bug-a-woken-switch-blamed-no-path.md)
 - [A woken switch read a session that had ended, and its stale packets met a register late](bug-a-woken-switch-read-an-ended-session.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)

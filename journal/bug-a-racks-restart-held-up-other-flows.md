@@ -8,6 +8,6 @@ restarted has none either.
 
 **Fix.** `Unbind` says whether its sender has held so recent a generation since it started. If not, no port waits.
 
-**Test.** `test_the_restart_of_one_rack_holds_up_no_flow_between_others_while_there_is_no_leader` in `tests/rollout/test_healing.py`.
+**Test.** `test_the_restart_of_one_rack_holds_up_no_flow_to_another` in `tests/forwarding/test_rebinding.py`.
 
 **Cost.** If a node restarts, gets later routes, and the leader then dies before the ports have them, they still wait.

@@ -1,4 +1,4 @@
-# A woken rack sent the newer part of its backlog first
+# Open: a woken rack's backlog can be passed
 
 **How it showed.** A rack was paused for 2.5 s, with over 2 MB sent to it meanwhile. In 6 of 72 wakings, some 900 packets passed 2 MB of older ones, at the register and at the port.
 
@@ -11,6 +11,8 @@ When the hop came, the older entry's packets went first.
 What a dead link gives back now goes first. 
 **A third.** The first turns took the leaf that had returned first. When the preferred one followed, nothing waited: an entry that began on its backup had not noted that, and a backlog ignored a `Flush` anyway.
 Both are mended: `test_the_rest_of_a_ports_backlog_waits_too_before_it_takes_the_hop_that_has_returned` in `tests/forwarding/test_overtaking.py`.
+
+**What is left.** In 3 of 72 wakings since, some 40 new packets passed the backlog's last 800, just after its first turn. That is untraced, and no rig has shown it.
 
 **Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` and the next, in `tests/forwarding/test_order.py`.
 

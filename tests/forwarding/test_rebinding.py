@@ -2,9 +2,10 @@
 
 import pytest
 
-from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, Deliver, Forward, Ingress, Phase, Run
 from tests.forwarding.test_machine import SEEDS, Scene
-from tests.support.graphs import COUNT, stateful, stateless
+from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
+from tests.support.network import frame
 
 
 def fence(scene, name):
@@ -165,3 +166,18 @@ def test_links_that_flap_through_a_flip_mix_nothing_and_account_for_every_packet
     assert not any(progress.down or progress.buffered for progress in newest)
     # Both ends of a link report what it lost.
     assert sum(sum(p.restored.values()) for p in newest) == 2 * sum(p.balance for p in newest)
+
+
+def test_the_restart_of_one_rack_holds_up_no_flow_to_another():
+    graph = Graph(1)
+    out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
+    run = graph.add("a", Run(0, 1), {1: (graph.add("west", Deliver(1)),), 2: (out,)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (run,)})
+    scene = Scene(graph.routes())
+    send(scene, 1)
+    scene.kill("east")
+    scene.bring_up("east")
+    retry(scene)
+    scene.send("west", VNI, frame(0, 1, out_port=1))
+    scene.run()
+    assert len(scene.delivered) == 2

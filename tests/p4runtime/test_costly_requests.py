@@ -170,7 +170,7 @@ async def test_cached_pipelines_are_bounded_by_their_bytes():
     async def get(digest):
         loads.append(digest)
 
-    async def run(_work, _tenant):
+    async def run(_work, _tenant, **_):
         return config
 
     leader = SimpleNamespace(blobs=SimpleNamespace(get=get), workers=SimpleNamespace(run=run))

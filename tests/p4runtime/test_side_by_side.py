@@ -294,7 +294,7 @@ def test_a_pipeline_that_was_first_sent_before_its_switch_was_made_is_not_set(sw
 async def test_a_host_that_an_undo_brings_back_is_not_asked_for_its_old_digests(monkeypatch):
     asked, host = asyncio.Queue(), notifying._Host("s0", "segment")
 
-    async def fetch_digests(_switch, _segment, after_us, _gathered_us):
+    async def fetch_digests(_switch, _segment, after_us, *_):
         await asked.put(after_us)
         return await asyncio.Event().wait() if after_us else Digests({}, 77)
 

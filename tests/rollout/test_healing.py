@@ -49,22 +49,6 @@ def test_its_packets_to_itself_go_on_if_no_routes_come():
     assert cluster.promises.packets[-1].delivered
 
 
-def test_the_restart_of_one_rack_holds_up_no_flow_between_others_while_there_is_no_leader():
-    cluster = Scenario(small_clos(pods=3))
-    cluster.deploy("a", "x", racks=(0, 1, -1))
-    cluster.wait(2)
-    first, second, last = cluster.build("a", "x", racks=(0, 1, -1)).chain.service.ports
-    cluster.leader, cluster.has_election = None, False
-    cluster.wiring.kill(last.endpoint)
-    cluster.wiring.start(last.endpoint)
-    idle(cluster, 1)
-    cluster.wiring.processes[first.endpoint].datagrams.append(
-        cluster.promises.datagram("a", first, second.port)
-    )
-    idle(cluster, 1)
-    assert cluster.promises.packets[-1].delivered
-
-
 @pytest.mark.xfail(reason="A switch that is to be emptied keeps no packets for silent ones.", strict=True)
 def test_packets_for_a_rack_whose_cut_has_healed_outlast_a_drain_of_the_switch_that_they_wait_on():
     cluster = Scenario(small_clos(pods=3))
