@@ -116,7 +116,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
 - [A leader that loses only the store's ports holds requests](bug-a-leader-without-the-store-holds-requests.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bug-a-cut-off-leaf-holds-its-racks-own-packets.md)
-- [A loss of power can hide damage to SQLite's log](bug-a-loss-of-power-hides-a-damaged-log.md)
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
 - [A rack that restarts with no leader keeps only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
@@ -232,6 +231,7 @@ Some of these name a part that is still open.
 - [A local user was sent the operator's token](bug-a-stranger-got-the-operators-token.md)
 - [A long search for room held a drain](bug-a-long-search-held-a-drain.md)
 - [A loop that skips lost packets on simple_switch](bug-a-skipping-loop-lost-packets-on-simple-switch.md)
+- [A loss of power could hide a damaged SQLite log](bug-a-loss-of-power-hides-a-damaged-log.md)
 - [A machine with a folder from before a rotation never rejoined](bug-old-folder-after-a-rotation.md)
 - [A maintenance got a change of model refused](bug-a-maintenance-got-a-change-of-model-refused.md)
 - [A member's write put a held version's rows into the serving one](bug-a-members-write-leaked-a-held-versions-rows.md)

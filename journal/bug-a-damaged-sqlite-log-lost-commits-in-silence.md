@@ -11,7 +11,6 @@ for good frames after a bad one lost: it misses a log that was cut short or dele
 
 **Test.** `test_a_damaged_log_loses_no_commit_in_silence` in `tests/store/test_lost_file.py`.
 
-**Cost.** One more page in each commit, and a small write with no fsync. So after a loss of power the mark can be some seconds old, and
-damage to those last commits alone goes unnoticed.
+**Cost.** One more page in each commit, and a small write, which is [now synced](bug-a-loss-of-power-hides-a-damaged-log.md).
 
 **Found by.** A tester of the operator's tools.

@@ -1,13 +1,12 @@
-# Open: a loss of power can hide damage to SQLite's log
+# A loss of power could hide a damaged SQLite log
 
-**Seen.** By reading, and then in the test. The log is damaged within its last commits, and the machine loses power. Those commits are gone,
-and nothing says so.
+**Seen.** The developer of the fix for a damaged log noted it, and a test showed it: if the log is damaged in a loss of power, the last
+seconds' commits were gone with no report.
 
-**Cause.** [The mark](bug-a-damaged-sqlite-log-lost-commits-in-silence.md) that would show them is written with no fsync, so it can be some
-seconds old.
+**Cause.** The mark, which has the count of commits, was not synced.
 
-**Fix.** None tried. To sync the mark would cost each commit a second fsync.
+**Fix.** It is synced before a commit is acknowledged. The commits that a damaged log has lost are still gone, but that is reported.
 
-**Test.** `test_nor_does_one_that_is_damaged_in_a_loss_of_power` in `tests/store/test_lost_file.py` is expected to fail.
+**Test.** `test_nor_does_one_that_is_damaged_in_a_loss_of_power` in `tests/store/test_lost_file.py`.
 
-**Found by.** The developer of the fixes for the operator's tools.
+**Cost.** A second sync for each commit on SQLite.

@@ -2,7 +2,7 @@
 
 After a crash, SQLite reads that log up to the first frame that is damaged or missing, and takes the rest for
 a write that was cut short. So the database counts its changes, and a small file beside it, the *mark*, has
-the count too. That is written after each commit is durable, so a crash can leave it behind but never ahead.
+the count too. That is written after each commit is durable, and synced before that is acknowledged.
 A database that has counted less than its mark has lost what was acknowledged.
 """
 
@@ -30,6 +30,7 @@ class Mark:
             file = os.open(self._file, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
                 os.write(file, _checksum(content) + content)
+                os.fdatasync(file)
             finally:
                 os.close(file)
 
