@@ -112,6 +112,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
+- [A backup that returns and leaves erases the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A controller that misses the restore of a lost store freezes the leader](bug-a-restore-misses-a-silent-controller.md)
 - [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
 - [A leader that loses only the store's ports holds requests](bug-a-leader-without-the-store-holds-requests.md)
@@ -127,11 +128,13 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A woken rack's backlog can be passed](bug-a-woken-racks-backlog-was-divided.md)
 - [A write that a switch cannot apply pins its deployment](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
+- [An edit gives a new row the buckets of its deleted namesake](bug-an-edit-gives-a-new-row-its-namesakes-buckets.md)
 - [An only orchestrator makes no edit while its temporary folder is full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
 - [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Counts were once repeated after a standby's machine had been frozen](bug-a-frozen-standby-once-repeated-counts.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bug-demand-was-lost-at-full-size.md)
+- [Excess that fills a later link to the standby delays packets within demand](bug-excess-fills-a-later-link-to-the-standby.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows stop while a new standby is sent a large register](bug-flows-wait-for-a-new-standbys-cells.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)

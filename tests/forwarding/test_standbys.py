@@ -257,12 +257,14 @@ def test_an_owner_that_has_stood_still_runs_its_backlog_only_after_a_new_receipt
     assert scene.counts("tenant") == {"entered": 21, "delivered": 21}
 
 
-def tick_with_a_slow_route(scene, in_flight, lag_ticks):
+def tick_with_a_slow_route(scene, in_flight, lag_ticks, link=("b", "d")):
     """What the owner sends to its standby arrives so many ticks later."""
     scene.tick("b")
-    in_flight.append(scene.queues.pop(("b", "d"), deque()))
+    while link[0] != "b" and ("b", link[0]) in scene.queues:
+        scene.step("b", link[0])
+    in_flight.append(scene.queues.pop(link, deque()))
     if len(in_flight) > lag_ticks and (arriving := in_flight.popleft()):
-        scene.queues["b", "d"] = arriving
+        scene.queues[link] = arriving
     scene.run()
 
 
@@ -297,6 +299,28 @@ def test_excess_is_shed_unrun_only_while_writes_fill_the_route_to_the_standby(is
     send_past_the_route(scene, EXCESS)
     scene.run()
     assert len(scene.delivered) == 5 - is_full
+
+
+@pytest.mark.xfail(reason="An owner knows the speed of its own links only.", strict=True)
+def test_so_it_is_while_they_fill_a_later_link_of_that_route():
+    scene, in_flight = Scene(stateful(1, "b", between="c")), deque()
+    scene.nodes["c"].recable(square(mbps=1e-5).cabling("c"))
+    for mark in (0, 0, 0, EXCESS):
+        send_past_the_route(scene, mark)
+        tick_with_a_slow_route(scene, in_flight, 4, ("c", "d"))
+    assert scene.counts("tenant").get("over_demand") == 1
+
+
+def test_a_standby_whose_take_over_was_given_up_gets_the_cells_whole_although_its_stamp_is_higher():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    fence(scene, "b")
+    send(scene, 10)
+    wake(scene, "b")
+    scene.prepare(third := stateful(3, "b"))
+    scene.commit("west", "tenant", (1, 2, third["west"].generation))
+    scene.run()
+    assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
 
 
 @pytest.mark.parametrize("seed", SEEDS)
