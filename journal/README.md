@@ -112,7 +112,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
 - [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
-- [A backup that returns and leaves erases the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A controller that misses the restore of a lost store freezes the leader](bug-a-restore-misses-a-silent-controller.md)
 - [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
 - [A leader that loses only the store's ports holds requests](bug-a-leader-without-the-store-holds-requests.md)
@@ -156,7 +155,9 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 Some of these name a part that is still open.
 
+- [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
+- [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
 - [A Write of 117 KB took gigabytes in the leader](bug-a-small-batch-filled-the-leader.md)

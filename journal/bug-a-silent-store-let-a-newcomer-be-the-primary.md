@@ -10,5 +10,5 @@ the controller to have left: it erased the election ids, and told the endpoint t
 
 **Test.** `test_nor_does_one_that_comes_after_a_relay_has_given_up_a_leader_whose_store_was_silent` in `tests/p4runtime/test_leader_changes.py`.
 
-**Cost.** Nothing is fetched for that deployment until 2 s after such a probe, even for a primary that has no relay. The leader still infers why a stream has ended. It cannot tell
-a relay that the network has cut off from a controller that has left.
+**Cost.** Nothing is fetched for that deployment until 2 s after such a probe, even for a primary that has no relay. A relay that the network has cut off was
+[another bug](bug-a-cut-off-relay-lost-its-primarys-place.md).

@@ -59,7 +59,6 @@ def test_a_backup_that_is_first_to_reach_a_new_leader_stays_a_backup():
     assert arbiter.is_primary(NEW)
 
 
-@pytest.mark.xfail(reason="A backup that repeats the highest id counts as its holder.", strict=True)
 def test_a_primary_is_still_awaited_once_its_backup_has_come_back_and_left():
     arbiter = Arbiter({"": 10})
     assert arbiter.awaited_ids() == {"": 10}

@@ -71,6 +71,25 @@ def test_nor_does_one_that_comes_after_a_relay_has_given_up_a_leader_whose_store
         assert switch.controller().bid(1).election_id.low == 10
 
 
+def highest_id_for_a_newcomer(switch: Switch) -> int:
+    with switch.controller() as newcomer:
+        return newcomer.bid(1).election_id.low
+
+
+def test_a_primary_keeps_its_place_while_its_relay_is_cut_off(switch, tmp_path):
+    """The leader sees the same of a relay that is killed: its connection ends before its stream has."""
+    relays = []
+    with (
+        connected(tmp_path, switch.name, on_started=relays.append) as address,
+        Controller(address) as primary,
+    ):
+        primary.bid(10)
+        relays[0].kill()
+        relays[0].wait()
+    for _ in range(3):
+        assert highest_id_for_a_newcomer(switch) == 10
+
+
 def test_each_packet_out_enters_once_though_the_leader_dies_with_some(switch, tmp_path):
     address = switch.stack.enter_context(connected(tmp_path, switch.name))
     controller = switch.stack.enter_context(Controller(address))

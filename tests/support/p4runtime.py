@@ -145,11 +145,14 @@ class Controller:
 
 
 @contextlib.contextmanager
-def connected(state: Path, name: str, options: Sequence[str] = ()) -> Iterator[str]:
+def connected(
+    state: Path, name: str, options: Sequence[str] = (), *, on_started=lambda _: None
+) -> Iterator[str]:
     """Runs `tasuki connect`, and gives the address at which it listens."""
     command = [sys.executable, "-m", "tasuki", "connect", name, "--state", state, "--listen", "127.0.0.1:0"]
     with subprocess.Popen([*command, *options], stderr=subprocess.PIPE, text=True) as process:
         try:
+            on_started(process)
             announcement = process.stderr.readline()
             assert " at " in announcement, announcement + process.stderr.read()
             yield announcement.partition(" at ")[2].partition(". ")[0]

@@ -1,6 +1,7 @@
 """A relay ends with its controller's connection, and holds little for it meanwhile."""
 
 import asyncio
+import contextlib
 import socket
 
 import pytest
@@ -9,17 +10,59 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.wire.directory import Address
+from tasuki.wire.p4runtime import calls, connect, relay, service
 from tasuki.wire.p4runtime.relay import Relay, _Session
+from tests.support.p4runtime import Controller
+from tests.support.waiting import PATIENCE_S
 
 
 async def test_a_closed_relay_seeks_no_leader_for_a_call_that_outlived_it():
     with socket.socket() as nobody:
         nobody.bind(("127.0.0.1", 0))
-        relay = Relay([Address(*nobody.getsockname())], None)
-        relay.close()
+        closed = Relay([Address(*nobody.getsockname())], None)
+        closed.close()
         with pytest.raises(GRPCError) as ended:
-            await relay.admit({})
+            await closed.admit({})
     assert ended.value.status is Status.CANCELLED
+
+
+@pytest.mark.parametrize("ending", ["the controller leaves", "the proxy stops", "the leader is given up"])
+async def test_a_leader_can_tell_a_controller_that_has_left_from_a_relay_that_is_lost(ending, monkeypatch):
+    monkeypatch.setattr(relay, "TAKE_LEAVE_WITHIN_S", PATIENCE_S)
+    monkeypatch.setattr(connect, "TAKE_LEAVE_WITHIN_S", PATIENCE_S)
+    monkeypatch.setattr(relay, "PROBE_TIMEOUT_S", PATIENCE_S)
+    has_bid, were_lost, leads = asyncio.Event(), asyncio.Queue(), True
+
+    async def serve(method, call):
+        if not leads:
+            raise GRPCError(Status.UNAVAILABLE)
+        await calls.receive(call)
+        if method is not service.STREAM:
+            return await calls.send(call, b"")
+        has_bid.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            were_lost.put_nowait(calls.has_lost_its_relay(call))
+
+    loop = asyncio.get_running_loop()
+    leader = await loop.create_server(lambda: calls.GrpcConnection(serve, lambda: None), "127.0.0.1")
+    credentials = connect.Credentials(["http://{}:{}".format(*leader.sockets[0].getsockname())], "token")
+    with contextlib.closing(leader):
+        async with asyncio.timeout(PATIENCE_S), contextlib.AsyncExitStack() as stack:
+            address = await stack.enter_async_context(
+                connect.proxy(Address("127.0.0.1", 0), credentials, "app")
+            )
+            with Controller(str(address)) as controller:
+                controller.send(arbitration={})
+                await has_bid.wait()
+                if ending == "the controller leaves":
+                    controller.close()
+                elif ending == "the proxy stops":
+                    await stack.aclose()
+                else:
+                    leads = False
+                assert await were_lost.get() == (not leads)
 
 
 async def test_a_relay_keeps_few_large_packets_for_the_next_leader():

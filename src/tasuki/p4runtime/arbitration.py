@@ -64,15 +64,15 @@ class Arbiter:
         return {name: role.highest for name, role in self._roles.items() if role.highest is not None}
 
     def awaited_ids(self) -> dict[str, int]:
-        """Return the inherited ids that nobody has matched yet."""
-        highest = self.highest_ids()
-        return {name: highest[name] for name, role in self._roles.items() if role.highest != role.shown}
+        """Return the ids whose holders may be on their way back. A backup that repeats one is no holder."""
+        return {name: highest for name, highest in self.highest_ids().items() if self._roles[name].is_awaited}
 
     def give_up_inherited(self) -> list[Hashable]:
         told: list[Hashable] = []
         for role in self._roles.values():
             if role.highest != role.shown:
                 told += role.bids
+                role.is_awaited = False
             role.inherited = None
         return told
 
@@ -87,6 +87,8 @@ class Arbiter:
         before = role.primary, role.highest, role.rights
         self._role_of[controller], role.bids[controller] = role, bid
         role.shown = _highest_of(role.shown, bid, highest_known)
+        if role.primary is not None:
+            role.is_awaited = False
         if update.HasField("role") and role.primary is controller:
             role.described, role.rights = update.role, rights
         elif update.HasField("role") and role.described is None:  # Only a primary gives its role a config.

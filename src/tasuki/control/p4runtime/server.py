@@ -22,6 +22,7 @@ from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controller
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.values import invalid
+from tasuki.rollout import tenancy
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import Relay
@@ -120,7 +121,7 @@ class P4RuntimeServer:
 
         began_s = time.monotonic()
         is_a_probe = method is service.CAPABILITIES and calls.header(call, calls.RELAYED)
-        with self._probed(leader, call) if is_a_probe else contextlib.nullcontext():
+        with self._probed(leader, call, token) if is_a_probe else contextlib.nullcontext():
             await leader.term.confirm()
         situation = leader.situation()
         if (caller := access.caller_with(self._server, situation.state, token)) is None:
@@ -138,11 +139,13 @@ class P4RuntimeServer:
                 await _HANDLERS[method](switch, call)
 
     @contextlib.contextmanager
-    def _probed(self, leader: Leader, call: Call) -> Iterator[None]:
+    def _probed(self, leader: Leader, call: Call, token: str) -> Iterator[None]:
         """A relay whose probe the store holds up, or fails, ends its streams. Its controller has not left."""
 
         def note_stall() -> None:
-            name = calls.header(call, calls.DEPLOYMENT)
+            if (caller := access.caller_with(self._server, leader.state, token)) is None:
+                return
+            name = tenancy.full_name(caller.tenant, calls.header(call, calls.DEPLOYMENT))
             for (epoch, deployment), controllers in self._controllers.items():
                 found = leader.state.deployments.get(deployment)
                 if epoch == leader.term.epoch and found and found.name == name:
@@ -213,13 +216,16 @@ class P4RuntimeServer:
         return Controllers(Arbiter(inherited), inherited_until_s=until_s, has_inherited=bool(inherited))
 
     def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
-        """Forget the ids of the controllers that have left, unless it was the leader that failed them."""
-        now_s = time.monotonic()
+        """Forget the ids of the controllers that have left, but not of those that may be coming back."""
+        now_s, switch = time.monotonic(), (leader.term.epoch, deployment)
         if controllers.were_cut_off(now_s):
-            self._awaited_until_s[leader.term.epoch, deployment] = now_s + RETURN_WITHIN_S
+            self._awaited_until_s[switch] = now_s + RETURN_WITHIN_S
             return
+        until_s = max(controllers.inherited_until_s, controllers.awaited_until_s)
+        if awaited := controllers.arbiter.awaited_ids() if now_s < until_s else {}:
+            self._awaited_until_s[switch] = until_s
         with contextlib.suppress(errors.NotFoundError):
-            leader.entries.note_election_ids(deployment, controllers.arbiter.awaited_ids())
+            leader.entries.note_election_ids(deployment, awaited)
 
 
 def _explanation(error: errors.TasukiError) -> str:

@@ -27,7 +27,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.loans import Loan, Loans
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, TasukiError, UnavailableError
 from tasuki.forwarding.cpu_port import LONGEST_WAIT_S, MOST_PPS, Origin
@@ -167,7 +167,7 @@ async def serve(switch: Switch, call: Call) -> None:
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
     if isinstance(earlier := streams.get(key), Controller):  # Its relay has given that connection up.
         earlier.is_replaced.set()
-        _leave(earlier)
+        _leave(earlier, may_return=True)
     streams[key] = controller
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -181,7 +181,7 @@ async def serve(switch: Switch, call: Call) -> None:
     except ExceptionGroup as errors:
         raise calls.first_of(errors) from None
     finally:
-        _leave(controller)
+        _leave(controller, may_return=calls.has_lost_its_relay(call))
         controller.write_off_the_rest()
         if streams.get(key) is controller:
             del streams[key]
@@ -246,9 +246,11 @@ async def _give_up_on_earlier_primaries(controller: Controller) -> None:
         _tell(told)
 
 
-def _leave(controller: Controller) -> None:
-    controllers = controller.switch.controllers
-    may_return = controller.is_replaced.is_set() or controllers.were_cut_off(time.monotonic())
+def _leave(controller: Controller, *, may_return: bool) -> None:
+    controllers, now_s = controller.switch.controllers, time.monotonic()
+    may_return = may_return or controllers.were_cut_off(now_s)
+    if may_return and controllers.arbiter.is_primary(controller):
+        controllers.awaited_until_s = now_s + RETURN_WITHIN_S
     _tell(controllers.arbiter.leave(controller, may_return=may_return))
     controller.has_left.set()
 

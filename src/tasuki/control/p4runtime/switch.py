@@ -62,7 +62,8 @@ class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
     `digest_lists` are by the digest's id, `idle_watches` by the table's name, and `loans` by endpoint. The
-    primaries that the arbiter has inherited are waited for until `inherited_until_s`.
+    primaries that the arbiter has inherited are waited for until `inherited_until_s`, and those that have
+    been cut off since until `awaited_until_s`.
     """
 
     arbiter: Arbiter = field(default_factory=Arbiter)
@@ -73,6 +74,7 @@ class Controllers:
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     loans: dict[str, Loans] = field(default_factory=dict)
     inherited_until_s: float = 0.0
+    awaited_until_s: float = 0.0
     has_inherited: bool = False
     _changes: set[asyncio.Event] = field(default_factory=set)
     _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = field(

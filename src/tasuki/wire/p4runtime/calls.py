@@ -152,6 +152,11 @@ def header(call: Call, name: str) -> str:
     return str(call.metadata.get(name, "")) if call.metadata else ""
 
 
+def has_lost_its_relay(call: Call) -> bool:
+    """Say whether a relay's call has ended with its connection. One whose controller has left ends sooner."""
+    return bool(header(call, RELAYED)) and call._stream._transport.is_closing()
+
+
 async def receive(call: Call) -> bytes | None:
     """Return the call's next message, or None after its last. grpclib would take one of any length."""
     frame = await call._stream.recv_data(_FRAME_BYTES)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 import ssl
+import weakref
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,7 +15,7 @@ import uvloop
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
-from tasuki.wire.p4runtime.relay import Relay
+from tasuki.wire.p4runtime.relay import TAKE_LEAVE_WITHIN_S, Relay
 from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -53,9 +54,10 @@ async def proxy(
         calls.DEVICE_ID: str(device_id),
     }
     connections: dict[Relay, GrpcConnection] = {}
+    relays = weakref.WeakSet[Relay]()  # with those that are still taking their leave
 
     def new_connection() -> GrpcConnection:
-        relay = Relay(orchestrators, tls, credentials.users)
+        relays.add(relay := Relay(orchestrators, tls, credentials.users))
 
         def end() -> None:
             relay.close()
@@ -75,6 +77,10 @@ async def proxy(
         server.close()
         for connection in list(connections.values()):
             connection.close()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(TAKE_LEAVE_WITHIN_S):
+                for relay in list(relays):
+                    await relay.has_closed.wait()
 
 
 def run_proxy(

@@ -5,6 +5,9 @@ stream is opened again with its last bid, and with the highest election id that 
 backup that reaches the new leader first is still a backup. Calls wait until the streams are back, since a
 write from a controller that has not yet bid would be refused. Packet-outs are kept until a leader confirms
 them, and are sent again to the next one.
+
+A leader keeps the place of a primary whose stream ends with its relay's connection, since that may have been
+cut. So when a controller has really left, its relay ends the streams first, and the connection after them.
 """
 
 import asyncio
@@ -35,11 +38,15 @@ PATIENCE_S = 30.0
 """For how long to try again: longer than it takes to elect a new leader."""
 PROBE_EVERY_S = 1.0
 PROBE_TIMEOUT_S = 3.0
+TAKE_LEAVE_WITHIN_S = 1.0
 _RETRY_AFTER_S = 0.1
 _MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
 _LONGEST_UNREAD_S = 2.0
 
 Metadata = Mapping[str, str]
+
+_leaving: set[asyncio.Task[None]] = set()
+"""They outlast their relays' connections, and the event loop does not keep a task alive."""
 
 
 class _Orchestrator:
@@ -168,13 +175,35 @@ class Relay:
         self._searching = asyncio.Lock()
         self._watching: asyncio.Task[None] | None = None
         self._sessions: set[_Session] = set()
+        self._has_no_sessions = asyncio.Event()
+        self._streams_metadata: Metadata | None = None
         self._is_closed = False
+        self.has_closed = asyncio.Event()
 
     def close(self) -> None:
-        """End its calls. One that is cancelled as its connection closes sees only the lost connection."""
+        """Note that its controller's connection has ended, which cancels its calls.
+
+        One that is cancelled as its connection to the leader closes sees only the lost connection.
+        """
         self._is_closed = True
+        if self._leader and self._streams_metadata:
+            _leaving.add(task := asyncio.create_task(self._take_leave(self._leader, self._streams_metadata)))
+            task.add_done_callback(_leaving.discard)
+            return
         if self._leader:
             self._lose(self._leader)
+        self.has_closed.set()
+
+    async def _take_leave(self, leader: _Orchestrator, metadata: Metadata) -> None:
+        """The answer to a later call shows that the leader has read the ends of the streams."""
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TAKE_LEAVE_WITHIN_S):
+                    await self._has_no_sessions.wait()
+                    await leader.probe(metadata)
+        finally:
+            self._lose(leader)
+            self.has_closed.set()
 
     async def admit(self, metadata: Metadata) -> None:
         """Return once a leader has accepted these credentials, which need not be the last call's."""
@@ -237,6 +266,8 @@ class Relay:
         session = _Session()
         session.is_in_place.set()
         self._sessions.add(session)
+        self._has_no_sessions.clear()
+        self._streams_metadata = metadata
         try:
             async with asyncio.TaskGroup() as tasks:
                 helpers = tasks.create_task(_hear(call, session)), tasks.create_task(_speak(call, session))
@@ -249,6 +280,8 @@ class Relay:
             raise calls.first_of(errors) from None
         finally:
             self._sessions.discard(session)
+            if not self._sessions:
+                self._has_no_sessions.set()
             session.is_in_place.set()
 
     async def _join(self, session: _Session, metadata: Metadata) -> None:
