@@ -11,6 +11,7 @@ edit names the reason. An abstract socket lost: any user of the machine could se
 **Test.** `test_one_that_can_start_no_solver_asks_for_relief` in `tests/control/test_giving_way.py`, and
 `test_workers_know_when_none_starts_and_when_one_does_again` in `tests/control/test_worker_start.py`.
 
-**Cost.** Such an orchestrator can still win an election, and leads for about 3 s. An only orchestrator makes no edit until there is room.
+**Cost.** Such an orchestrator can still win an election, and leads for about 3 s.
+A full disk [no longer stops workers](bug-an-only-orchestrator-needs-a-temporary-folder.md).
 
 **Found by.** A tester of the operator's tools.

@@ -380,7 +380,6 @@ def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path)
         assert mark_of(rig, "app", 100) == 7
 
 
-@pytest.mark.xfail(reason="Only it knows the epoch to outrank.", raises=AssertionError, strict=True)
 def test_so_it_is_while_the_controllers_are_out_of_reach(tmp_path):
     fabric, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
     with (

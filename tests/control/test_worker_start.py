@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 from contextlib import closing
-from multiprocessing.context import ForkServerProcess
+from multiprocessing.process import BaseProcess
 from types import SimpleNamespace
 
 import pytest
@@ -39,13 +39,13 @@ async def test_a_start_that_is_cancelled_still_has_its_socket_to_hand_over():
 
 
 async def test_workers_know_when_none_starts_and_when_one_does_again(monkeypatch):
-    def start_on_a_full_disk(_process):
-        raise FileNotFoundError("No usable temporary directory found")
+    def start_with_no_memory(_process):
+        raise OSError("Cannot allocate memory")
 
     with monkeypatch.context() as patch:
-        patch.setattr(ForkServerProcess, "start", start_on_a_full_disk)
+        patch.setattr(BaseProcess, "start", start_with_no_memory)
         workers = Workers(FABRIC, preload=[], splitters=2)
-        with pytest.raises(UnavailableError, match="temporary directory"):
+        with pytest.raises(UnavailableError, match="allocate memory"):
             await workers.run(os.getpid, None)
         assert not await workers.can_be_started()
     with closing(workers):
@@ -61,7 +61,6 @@ asyncio.run(Worker(multiprocessing.get_context("forkserver"), os.getpid).run(os.
 """
 
 
-@pytest.mark.xfail(reason="The fork server's socket is in that folder.", raises=AssertionError, strict=True)
 def test_a_worker_starts_though_nothing_can_be_made_in_the_temporary_folder():
     """It takes a new process, since this one's fork server may be running already."""
     command = [sys.executable, "-c", WITH_NO_TEMPORARY_FOLDER]

@@ -16,8 +16,8 @@ import socket
 import threading
 import traceback
 from collections.abc import Callable
-from multiprocessing import connection, parent_process
-from multiprocessing.context import ForkServerContext
+from multiprocessing import connection, get_context, parent_process
+from multiprocessing.context import ForkServerContext, SpawnContext
 from multiprocessing.process import BaseProcess
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
@@ -46,7 +46,7 @@ class WorkerLostError(UnavailableError):
 
 
 class WorkerNotStartedError(WorkerLostError):
-    """The machine lacks something that a new process needs, such as room for a temporary folder."""
+    """The machine lacks something that a new process needs, such as memory."""
 
 
 class Worker:
@@ -102,14 +102,18 @@ class Worker:
 
     async def _start(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         ours, theirs = socket.socketpair()
-        process = self._process = self._context.Process(
-            target=_serve, args=(theirs, self._set_up), daemon=True
-        )
+
+        def start_by(context: ForkServerContext | SpawnContext) -> None:
+            self._process = context.Process(target=_serve, args=(theirs, self._set_up), daemon=True)
+            self._process.start()
 
         def start() -> None:
             """It outlasts a caller that is cancelled, or the fork server would die of half a request."""
             with theirs:
-                process.start()
+                try:
+                    start_by(self._context)
+                except OSError:  # The fork server needs a temporary folder. This is slower, and needs none.
+                    start_by(get_context("spawn"))
 
         try:
             await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, start))

@@ -85,17 +85,25 @@ async def reaches_a_controller(directory: Directory) -> bool:
 
 
 async def highest_epoch(directory: Directory) -> int:
-    """Ask the controllers in reach for the latest epoch that they have followed. This disturbs no leader."""
+    """Ask the controllers in reach for the latest epoch that they have followed. This disturbs no leader.
+
+    For one that is silent the time of day stands in. Leaders change less than once a second, so that is above
+    every epoch so far, even one that an earlier restore got in this way.
+    """
 
     async def ask(controller: str) -> int:
-        with contextlib.suppress(OSError):
+        try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
                 channel = await dial(controller, directory.controllers[controller], directory, FromController)
                 with contextlib.closing(channel):
                     channel.send(messages.Lead(_BELOW_EVERY_EPOCH, {}))
                     if isinstance(answer := await channel.receive(), messages.Outranked):
                         return answer.by.epoch
-        return 0
+        except ConnectionRefusedError:
+            return 0  # It does not run, and so remembers nothing.
+        except OSError:
+            pass
+        return int(time.time())
 
     return max(await asyncio.gather(*map(ask, directory.controllers)), default=0)
 
