@@ -5,8 +5,12 @@ from dataclasses import replace
 
 import pytest
 
+from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, Totals, intent, maintenance_progress, reconciler, restoring
+from tasuki.rollout import AdminState, State, Totals, intent, maintenance_progress, reconciler, restoring
+from tasuki.rollout.accounts import packet_counts
+from tasuki.rollout.totals import add_to_totals
+from tasuki.store import Backup
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail, lost_since
@@ -498,6 +502,38 @@ def test_the_cells_of_a_stop_are_used_and_reported_if_the_store_is_lost():
     backup = cluster.leader.state
     state = restoring.restored(backup, cluster.fabric, after_serial=0, now_s=cluster.now_s)
     assert (state.saved_cells, state.totals["a"].register_losses) == (backup.saved_cells, 1)
+
+
+@pytest.mark.parametrize("replaced", ["old copy", "old copy that has led", "restored from that"])
+def test_a_store_that_has_not_been_through_a_backup_takes_neither_its_cells_nor_its_counts(replaced):
+    def copy_of(state: State, past: dict[str, bytes]) -> Backup:
+        return Backup(1, schema.migration({}) | ledger.changes(State(), state) | past, [])
+
+    cluster, first = counting_cluster(), lineage.new_stretch({}, after_commit=0)
+    monday = copy_of(cluster.leader.state, first)
+    expect_counting_to_go_on(cluster)
+    stop(cluster)
+    saved = cluster.leader.state
+    final = replace(copy_of(saved, first), last_commit=9)
+    stored = {
+        "old copy": monday.values,
+        "old copy that has led": monday.values | lineage.new_stretch(first, after_commit=0),
+        "restored from that": recovery.ledger_after_restore(monday, cluster.fabric, final.values),
+    }[replaced]
+    state = ledger.load_state(recovery.ledger_after_restore(final, cluster.fabric, stored))
+    assert state.saved_cells == saved.saved_cells != {}
+    assert packet_counts(state)["a"]["entered"] == packet_counts(saved)["a"]["entered"]
+    assert state.totals["a"].register_losses  # Nobody knows whether those cells were used again.
+
+
+def test_a_restore_books_the_counts_that_have_left_their_switches_since_the_backup():
+    cluster = counting_cluster()
+    stop(cluster)
+    saved, latest = cluster.leader.state, cluster.leader.state.draft()
+    add_to_totals(latest, "a", counters={"seen": {0: (20, 1280)}}, counter_losses=2)
+    for replaced, booked in ((saved, 0), (latest, 3)):
+        state = restoring.restored(saved, cluster.fabric, after_serial=0, now_s=0, latest=replaced)
+        assert state.totals["a"].counter_losses == booked
 
 
 def test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach():

@@ -14,6 +14,7 @@ from tasuki.digests import digest
 from tasuki.errors import DamagedError, DeposedError, NotFoundError, UnavailableError
 from tasuki.store import (
     Timing,
+    belongs_to_another,
     campaign,
     current_leader,
     open_store,
@@ -409,6 +410,21 @@ async def test_a_restore_that_is_killed_at_any_write_leaves_the_old_content_or_t
         if writes_left >= 0:
             break
     assert left.values == new
+
+
+async def test_a_store_changes_hands_only_with_its_content(store):
+    def cut_short(replaced):
+        if next(calls):  # The first is the trial.
+            raise InterruptedError
+        return replaced
+
+    await (await bid(store, None, "first", "", cluster="old")).resign()
+    backup, calls = await read_store(store), itertools.count()
+    with pytest.raises(InterruptedError):
+        await restore(store, backup, cut_short, cluster="new")
+    assert await belongs_to_another(store, "new")
+    await restore(store, backup, cluster="new")
+    assert await belongs_to_another(store, "old")
 
 
 async def test_a_damaged_backup_is_refused(store, tmp_path):

@@ -34,6 +34,10 @@ class Lineage:
         ends = dict([*self.ended, (self.stretch, commit)])
         return earlier.stretch in ends and earlier_commit <= ends[earlier.stretch]
 
+    def has_had_the_stretch_of(self, earlier: "Lineage", *, commit: int) -> bool:
+        """The same, except that a store which is still in that stretch may not have reached that `commit`."""
+        return self.continues(earlier, commit=commit, earlier_commit=commit)
+
 
 def of(stored: Mapping[str, bytes]) -> Lineage | None:
     """None for a store that no version which keeps a lineage has led."""

@@ -87,7 +87,12 @@ def ledger_after_restore(
     is_same_store = ours and theirs and ours.identity == theirs.identity
     latest = ledger.load_state(schema.migrated(replaced)) if is_same_store else None
     state = restoring.restored(
-        saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time(), latest=latest
+        saved,
+        fabric,
+        after_serial=ledger.serial_of(replaced),
+        now_s=time.time(),
+        latest=latest,
+        is_its_past=bool(ours and theirs and ours.has_had_the_stretch_of(theirs, commit=copy.last_commit)),
     )
     if topology:
         state.set_topology(topology)

@@ -24,18 +24,29 @@ from tasuki.rollout.totals import add_to_totals, is_kept
 
 
 def restored(
-    saved: State, fabric: Fabric, *, after_serial: int, now_s: float, latest: State | None = None
+    saved: State,
+    fabric: Fabric,
+    *,
+    after_serial: int,
+    now_s: float,
+    latest: State | None = None,
+    is_its_past: bool = True,
 ) -> State:
     """Return the state to start from. No running node has seen a serial above `after_serial`.
 
-    `latest` is the state that it replaces, if that is the same store's.
+    `latest` is the state that it replaces, if that is the same store's. That knows what became of the
+    backup's cells only if the backup `is_its_past`: it may be an old copy, or come from an earlier backup.
     """
+    if latest and _is_older(latest, saved):
+        latest = None
     state = saved.draft()
     state.serial = max(state.serial, after_serial)
     for generation in state.generations.values():
         if generation.lost:
             add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
-    _book_unsaved_registers(state, latest, fabric, now_s)
+    if latest:
+        _keep_losses(state, latest, now_s)
+    _book_unsaved_registers(state, latest if is_its_past else None, fabric, now_s)
     for current in filter(None, map(saved.current, saved.deployments)):
         keep_room_of_detour(state, current, is_stopping=True)
     for deployment in saved.deployments.values():
@@ -52,6 +63,16 @@ def restored(
             add_to_totals(
                 state, name, counts={"entered": surplus}
             )  # Its racks reported at different moments.
+    _fit_maintenance(state, saved, fabric)
+    for name, tenant in saved.tenants.items():
+        if tenant.endpoints:
+            state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
+    state.topologies, state.machines = {}, {}
+    state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
+    return state
+
+
+def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
     for name, request in saved.maintenance.items():
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
@@ -60,12 +81,28 @@ def restored(
     for switch in state.requested():
         if saved.node(switch).admin_state is AdminState.DRAINED:  # Its operator may have unplugged it.
             state.nodes[switch] = Node(admin_state=AdminState.DRAINED)
-    for name, tenant in saved.tenants.items():
-        if tenant.endpoints:
-            state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
-    state.topologies, state.machines = {}, {}
-    state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
-    return state
+
+
+def _is_older(replaced: State, saved: State) -> bool:
+    """Neither serials nor packet counts ever fall, even in a restore."""
+    ours, theirs = accounts.packet_counts(replaced), accounts.packet_counts(saved)
+    shared = replaced.deployments.keys() & saved.deployments.keys()
+    return replaced.serial < saved.serial or any(ours[n]["entered"] < theirs[n]["entered"] for n in shared)
+
+
+def _keep_losses(state: State, latest: State, now_s: float) -> None:
+    """Losses stay booked. A program's counts go back too, if they have left their switches since."""
+    for name in sorted(state.deployments.keys() & latest.totals.keys()):
+        ours, theirs = state.totals.get(name, Totals()), latest.totals[name]
+        is_short = theirs.counters != ours.counters
+        state.totals[name] = replace(
+            ours,
+            register_losses=max(ours.register_losses, theirs.register_losses),
+            counter_losses=max(ours.counter_losses, theirs.counter_losses) + is_short,
+        )
+        if is_short:
+            message = "Counts that were made after the backup may have been lost."
+            state.record(Event(now_s, "counts_lost", message, deployment=name))
 
 
 def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
@@ -98,8 +135,6 @@ def _book_unsaved_registers(state: State, latest: State | None, fabric: Fabric, 
     """
     situation = Situation(Network(fabric), state, Observed(), now_s)
     for name, deployment in state.deployments.items():
-        if latest and (booked := latest.totals.get(name, Totals()).register_losses):
-            state.totals[name] = replace(state.totals.get(name, Totals()), register_losses=booked)
         lost, current = _in_switches(state, name), state.current(name)
         doubtful = _registers(state, deployment) - lost
         outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}

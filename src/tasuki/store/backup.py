@@ -23,7 +23,7 @@ from tasuki.errors import DamagedError, InputError, UnavailableError
 from tasuki.private_files import create_private
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
-from tasuki.store.election import DEFAULT_TIMING, bid
+from tasuki.store.election import DEFAULT_TIMING, belongs_to_another, bid
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.store.term import Term
 
@@ -131,7 +131,10 @@ async def restore(
     if ledger_after:
         await asyncio.to_thread(ledger_after, present)
     contents = backup.contents()
-    async with _leading(store, cluster=cluster, above_epoch=max(above_epoch, backup.epoch)) as term:
+    # Until the commit it stays the other cluster's, or a second try would keep what was that one's.
+    is_moved = bool(cluster) and await _patiently(partial(belongs_to_another, store, cluster))
+    above_epoch = max(above_epoch, backup.epoch)
+    async with _leading(store, cluster="" if is_moved else cluster, above_epoch=above_epoch) as term:
         # In a thread, or the heartbeat would stall on a large blob, and an orchestrator take the lead back.
         while blob := await asyncio.to_thread(next, contents, None):
             base, content = blob
@@ -141,6 +144,9 @@ async def restore(
         replaced = await term.load()
         values = await asyncio.to_thread(ledger_after, replaced) if ledger_after else backup.values
         await term.commit({**dict.fromkeys(replaced), **values})
+    if is_moved:
+        async with _leading(store, cluster=cluster):
+            pass
 
 
 async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:
