@@ -462,6 +462,26 @@ def test_a_rack_that_is_silent_through_a_restore_hides_none_of_them():
     assert counted >= lost > 0
 
 
+@pytest.mark.parametrize("is_heard_first", [False, True])
+def test_nor_does_one_that_crashes_before_it_is_heard_again(is_heard_first):
+    def restore_and_crash():
+        restore(world)
+        world.wait(1)
+        if is_heard_first:
+            world.out_of_reach.clear()
+            world.wait(5)
+        world.wiring.kill(rack)
+        world.wiring.start(rack)
+
+    world = Scenario()
+    world.deploy("a", "x")
+    rack = world.promises.stored["a"][1].chain.service.ports[0].endpoint
+    world.out_of_reach.add(rack)
+    lost, counted = lost_in_a_restore(world, restore_and_crash)
+    assert counted >= lost > 0
+    assert packet_counts(world.leader.state)["a"]["entered"] == len(world.promises.packets)
+
+
 @pytest.mark.xfail(reason="Nothing says that the racks' counts belong with those in the backup.", strict=True)
 def test_nor_does_the_loss_of_the_store():
     def restore_onto_nothing():

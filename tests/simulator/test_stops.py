@@ -17,6 +17,5 @@ def test_every_promise_holds_and_every_deployment_comes_back(first):
             raise
 
 
-@pytest.mark.xfail(reason="One packet is in no count of its deployment after a restore.", strict=True)
 def test_a_restore_amid_failures_leaves_no_packet_uncounted():
     StoppingWorld.of(3500013).run()

@@ -43,7 +43,9 @@ def absorb(
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
-    admitted = {number: each for number, each in earlier.items() if number in state.generations}
+    unclosed = {number: name for number, name in tally.unclosed.items() if name in state.deployments}
+    unfinished = {n: b for n, b in tally.unfinished.items() if b != report.boot or n in report.generations}
+    admitted = {n: each for n, each in earlier.items() if n in state.generations or n in unclosed}
     closed = {number for number in tally.closed if number in state.generations}
     for number, progress in report.generations.items():
         if progress.phase is Phase.CLOSED:
@@ -70,6 +72,8 @@ def absorb(
         strays=report.strays if report.has_left else {},
         former_users=report.former_users,
         heard_s=now_s,
+        unclosed=unclosed,
+        unfinished={number: boot for number, boot in unfinished.items() if number in unclosed},
     )
 
 
@@ -228,6 +232,8 @@ def book_unclosed_routes(situation: Situation, deployment: Deployment, *, is_fir
     )
     if not (is_first_time or is_final):
         return
+    if is_final:
+        _book_unreported_entries(state, deployment.id)
     lost = inside(packet_counts(state)[deployment.id])
     for generation in state.generations_of(deployment.id):
         balances = (tally.balances.get(generation.number, 0) for tally in state.tallies.values())
@@ -238,6 +244,19 @@ def book_unclosed_routes(situation: Situation, deployment: Deployment, *, is_fir
             "packets_lost", f"Up to {lost} packets were lost in the restore.", deployment=deployment.id
         )
     situation.update_deployment(deployment, has_unclosed_routes=not is_final)
+
+
+def _book_unreported_entries(state: State, deployment: str) -> None:
+    """Count what switches got, by routes that a restore has ended, from a rack that died with that count."""
+    tallies = {node: each for node, each in state.tallies.items() if deployment in each.unclosed.values()}
+    for node, tally in tallies.items():
+        others = {number: each for number, each in tally.unclosed.items() if each != deployment}
+        for number in tally.unfinished.keys() - others.keys():
+            by_node = {name: each.admitted.get(number, {}).get(node, 0) for name, each in tallies.items()}
+            reported = by_node.pop(node)
+            add_to_totals(state, deployment, counts={"entered": max(0, sum(by_node.values()) - reported)})
+        unfinished = {number: boot for number, boot in tally.unfinished.items() if number in others}
+        state.tallies[node] = replace(tally, unclosed=others, unfinished=unfinished)
 
 
 def _may_use_unclosed_routes(situation: Situation, rack: str, deployment: Deployment) -> bool:

@@ -56,7 +56,7 @@ def restored(
     for node in saved.tallies.keys() - fabric.neighbours.keys():
         accounts.retire_node(state, node, now_s)
     if latest:
-        _keep_packet_counts(state, latest, now_s)
+        _keep_packet_counts(state, latest, fabric, now_s)
     for name, counts in accounts.packet_counts(state).items():
         is_from_the_backup = name in state.deployments and not state.deployments[name].has_unclosed_routes
         if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
@@ -105,7 +105,7 @@ def _keep_losses(state: State, latest: State, now_s: float) -> None:
             state.record(Event(now_s, "counts_lost", message, deployment=name))
 
 
-def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
+def _keep_packet_counts(state: State, latest: State, fabric: Fabric, now_s: float) -> None:
     """Let packet counts go on, as the running nodes' do. Only then can they show what the restore loses."""
     for node, tally in latest.tallies.items():
         if node in state.tallies and state.tallies[node].boot != tally.boot:
@@ -118,7 +118,16 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
                 counts[name] = in_backup
             else:
                 add_to_totals(state, name, counts=in_backup)
-        state.tallies[node] = replace(state.tallies.get(node, Tally(boot=tally.boot)), counts=counts)
+        ended = {n: g.deployment for n, g in latest.generations.items() if node in g.routing.entries}
+        unclosed = {n: name for n, name in {**ended, **tally.unclosed}.items() if name in state.deployments}
+        boots = dict.fromkeys(ended.keys() - tally.closed if node in fabric.endpoints else (), tally.boot)
+        state.tallies[node] = replace(
+            state.tallies.get(node, Tally(boot=tally.boot)),
+            counts=counts,
+            admitted=tally.admitted,
+            unclosed=unclosed,
+            unfinished={n: boot for n, boot in {**boots, **tally.unfinished}.items() if n in unclosed},
+        )
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         counts_so_far = latest.totals.get(name, Totals()).counts
         state.totals[name] = replace(state.totals.get(name, Totals()), counts=counts_so_far)

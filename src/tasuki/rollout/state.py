@@ -399,6 +399,10 @@ class Tally:
     """When a report of it was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
+    unclosed: Mapping[int, str] = field(default_factory=dict)
+    """The generations that a restore has ended here, each with its deployment, until their loss is known."""
+    unfinished: Mapping[int, str] = field(default_factory=dict)
+    """Those of them by which a rack may have let in more than it has reported, each with its boot then."""
 
 
 @dataclass(frozen=True, slots=True)
