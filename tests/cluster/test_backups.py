@@ -380,6 +380,27 @@ def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path)
         assert mark_of(rig, "app", 100) == 7
 
 
+def test_so_it_is_with_its_fabric_for_an_orchestrator_that_was_started_with_another(tmp_path):
+    first, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
+    (tmp_path / "jumbo").write_bytes(dump_fabric(replace(first, mtu_bytes=9000)))
+    with (
+        running_cluster(first, here[1], orchestrators=2, restart=False) as cluster,
+        Client.from_state(here[1]) as client,
+    ):
+        leader = client.cluster().leader
+        [bystander] = set(cluster.processes(Role.ORCHESTRATOR)) - {leader}
+        cluster.signal(signal.SIGSTOP, bystander)
+        tasuki("fabric", "apply", tmp_path / "jumbo", "--yes", *here).check_returncode()
+        tasuki("store", "backup", tmp_path / "file", *here).check_returncode()
+        for name in (leader, *first.neighbours):
+            cluster.stop(name)
+        for file in here[1].glob("store.db*"):
+            file.unlink()
+        tasuki("store", "restore", tmp_path / "file", "--yes", *here).check_returncode()
+        cluster.signal(signal.SIGCONT, bystander)
+        assert client.fabric().mtu_bytes == 9000
+
+
 def test_so_it_is_while_the_controllers_are_out_of_reach(tmp_path):
     fabric, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
     with (

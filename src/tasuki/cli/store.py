@@ -111,8 +111,7 @@ def restore(
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
     _warn(lost)
     directory = blueprint.directory(StateFolder(state))
-    nodes = directory.nodes if len(blueprint.machines) > 1 else {}
-    fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(nodes)
+    fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(directory.nodes)
     is_moved = bool(claim := blueprint.claim_on_store) and _on_store(
         state, partial(store.belongs_to_another, cluster=claim)
     )

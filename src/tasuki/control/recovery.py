@@ -77,7 +77,7 @@ def ledger_after_restore(
 
     The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`.
     A copy that does not fit it is refused. With the `homes` of its nodes `fabric` is stored too, since a lost
-    store may have been all that could tell a machine which starts from the cluster file of a change.
+    store may have been all that could tell of a change, to an orchestrator or a machine that missed it.
     If the store `is_moved` from another cluster file, that one's homes and machines go.
     """
     saved, topology = state_of(copy), None if is_moved else ledger.topology_of(replaced)
