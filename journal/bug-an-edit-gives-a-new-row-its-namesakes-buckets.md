@@ -1,12 +1,13 @@
-# Open: an edit gives a new row the buckets of its deleted namesake
+# Not a bug: an edit gives a new row the buckets of its deleted namesake
 
 **Seen.** A tester of the fix for shrunk tables emptied a row's bucket, deleted the row and inserted it again. An edit resized the table
 before the row's first packet. None of 80 packets was green, where 50 are with no edit.
 
 **Cause.** By reading, the deleted row's cell keeps its mark, and is the only one that has it.
 
-**Fix.** None tried.
+**Fix.** None, since no promise is broken. [meters.md](../docs/meters.md#limits) has said since 0.3.0 that what was spent may stay spent "for a row that
+is deleted and inserted again". That also happens with no edit, whenever the row gets its old cell.
 
-**Test.** `test_a_row_that_has_had_no_packet_does_not_get_the_buckets_of_its_deleted_namesake` in `tests/p4runtime/test_externs.py` is expected to fail.
+**Test.** One was expected to fail for a while. It asked for full buckets, and was removed.
 
 **Cost.** None.

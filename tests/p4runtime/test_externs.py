@@ -215,21 +215,6 @@ def test_so_it_does_when_it_shrinks_and_its_rows_get_other_cells(new_switch, kee
     assert [row_colours(switch, address, 1) for address in (5, 6, 7)] == [[RED], [RED], [YELLOW]]
 
 
-@pytest.mark.xfail(reason="A deleted row's cell keeps its mark.", raises=AssertionError, strict=True)
-def test_a_row_that_has_had_no_packet_does_not_get_the_buckets_of_its_deleted_namesake(new_switch):
-    def rows(*addresses: int) -> list[dict]:
-        return [host(address, meter_config=bursts(1, 1)) for address in addresses]
-
-    switch = new_switch(entries={"table_entries": rows(0)}, **with_hosts_of(8))
-    switch.rig.client.write(switch.name, insert=rows(1))
-    row_colours(switch, 1, 2)
-    switch.rig.client.write(switch.name, delete=[host(1)])
-    switch.rig.client.write(switch.name, insert=rows(2, 3, 4))
-    switch.rig.client.write(switch.name, insert=rows(1))
-    switch.deploy(keep_entries=True, **with_hosts_of(16))
-    assert row_colours(switch, 1, 1) == [GREEN]
-
-
 def test_a_meter_keeps_the_buckets_of_its_remaining_cells_as_it_grows_and_shrinks(new_switch):
     def with_cells(size: int) -> dict:
         program = json.loads(externs.PROGRAM)
