@@ -156,6 +156,8 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 Some of these name a part that is still open.
 
 - [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
+- [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
+- [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
 - [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
@@ -468,6 +470,7 @@ Some of these name a part that is still open.
 - [On one machine, a rotation left etcd's key as it was](bug-rotation-kept-etcds-key.md)
 - [On several machines, a meter limited nothing if its program read the timestamp](bug-a-meter-met-several-clocks.md)
 - [On several machines, the store of a stopped cluster could not be reached](bug-stopped-store-on-several-machines.md)
+- [One graph deposed the leader](bug-one-graph-deposed-the-leader.md)
 - [One Read showed half of an atomic Write](bug-a-read-showed-half-an-atomic-write.md)
 - [One SIGTERM just after `tasuki upgrade` skipped the planned stop](bug-signal-after-upgrade.md)
 - [One bad update in a large batch hung the leader](bug-one-bad-update-hung-the-leader.md)

@@ -1,11 +1,12 @@
 import json
+import sys
 from dataclasses import replace
 
 import pytest
 
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
-from tasuki.p4 import Assign, Const, Field, op, valid
+from tasuki.p4 import Assign, Const, Field, faults, op, valid
 from tests.support.programs import samples
 from tests.support.programs.drawing import draw
 from tests.support.programs.mutation import fuzz
@@ -222,3 +223,21 @@ def test_a_control_cannot_take_the_name_of_what_the_loader_adds(name, counter):
     assert name in p4.load_program(document).tables()  # One that is deployed already can still be shown.
     with pytest.raises(UnsupportedError, match="reserved"):
         p4.load_program(document, is_new=True)
+
+
+def test_a_name_is_suggested_in_one_step_for_each_character_of_the_others():
+    """The leader does this for a tenant's write. difflib takes some 100,000 steps for each of these."""
+    known, steps = [("aab" * 40)[:114] + f"{number:04}" for number in range(20)], []
+
+    def count(*_):
+        steps.append(None)
+        return count
+
+    tracer = sys.gettrace()
+    sys.settrace(count)
+    try:
+        error = faults.unknown("action", "a" * 120, known)
+    finally:
+        sys.settrace(tracer)
+    assert "did you mean 'aabaab" in str(error)
+    assert len(steps) < 10 * sum(map(len, known))

@@ -5,6 +5,7 @@ import re
 import threading
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import grpc
 import pytest
@@ -12,9 +13,10 @@ from finsy.proto import gnmi, p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki import p4
+from tasuki import api, p4
 from tasuki.control.entries import Reading
 from tasuki.control.http.routes.entries import _as_json
+from tasuki.control.inspection import splits
 from tasuki.control.p4runtime import batches
 from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.pipeline_configs import load_config
@@ -231,3 +233,16 @@ def test_the_keys_that_a_batch_leaves_out_are_counted(new_switch):
     deletion = p4r.Update.DELETE, p4r.TableEntry(table_id=table_id, match=match)
     assert controller.write(deletion) == ["NOT_FOUND"]
     assert controller.write(*[deletion] * 5000) == TOO_MUCH
+
+
+async def test_a_graph_comes_from_its_worker_as_bytes(monkeypatch):
+    """It may have an edge for each pair of tables. As objects, those would stall the leader."""
+
+    async def run(job, _tenant):
+        return job()
+
+    graph = api.Graph(name="app", version=1, carried_bytes=(), tables=(), edges=())
+    monkeypatch.setattr(splits, "_latest", AsyncMock(return_value=(b"", None)))
+    monkeypatch.setattr(splits, "_graph", lambda *_: graph)
+    answer = await splits.graph(SimpleNamespace(workers=SimpleNamespace(run=run)), None, None, "tenant")
+    assert api.Graph.model_validate_json(answer) == graph

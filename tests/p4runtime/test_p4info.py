@@ -47,7 +47,8 @@ def test_a_p4info_may_be_json():
     [
         ('"ingress.hosts"', '"ingress.host"', "did you mean 'ingress.hosts'"),
         ("match_type: LPM", "match_type: EXACT", "is matched as lpm"),
-        ('"ingress.add"', '"ingress.drop"', "has 0 parameters"),
+        ('"ingress.add"', '"ingress.drop"', "'ingress.drop' is listed 2 times"),
+        ("params {", "others {", r"has \d parameters"),
         ("tables {", "tables [", "cannot be read"),
     ],
 )
@@ -96,6 +97,11 @@ def with_a_digest_twice(info):
     info.digests[-1].preamble.id += 1
 
 
+def with_an_action_twice(info):
+    info.actions.add().CopyFrom(info.actions[0])
+    info.actions[-1].preamble.id += 1
+
+
 def with_empty_fields_in_a_value_set(info):
     for number in range(100, 20_000):
         info.value_sets[0].match.add(id=number)
@@ -108,7 +114,13 @@ def with_many_fields_in_a_header(info):
 
 
 @pytest.mark.parametrize(
-    "change", [with_a_digest_twice, with_empty_fields_in_a_value_set, with_many_fields_in_a_header]
+    "change",
+    [
+        with_a_digest_twice,
+        with_an_action_twice,
+        with_empty_fields_in_a_value_set,
+        with_many_fields_in_a_header,
+    ],
 )
 def test_a_p4info_cannot_multiply_the_leaders_work(change):
     described_otherwise(lambda _: None)
@@ -121,3 +133,9 @@ def test_a_packet_out_is_kept_no_larger_than_its_frame():
     assert header.bare(p4r.PacketOut(metadata=[padded])).metadata[0].value == b"\7"
     with pytest.raises(GRPCError, match="twice"):
         header.to_frame(p4r.PacketOut(metadata=[padded] * 2))
+
+
+def test_tables_that_share_an_action_share_its_parameters():
+    """Or a short P4Info would make the leader hold a copy for each table."""
+    bound = [action for table in pipeline(P4INFO_TEXT).tables.values() for action in table.actions.values()]
+    assert len({id(each.parameters) for each in bound}) == len({each.id for each in bound}) < len(bound)

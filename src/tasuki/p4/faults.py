@@ -1,9 +1,9 @@
 """Errors that name their place, such as "table 'acl': action 'deny': there is no field 'ipv4.tll'"."""
 
-import difflib
 import ipaddress
+import itertools
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from types import TracebackType
 from typing import Any, Protocol, TypeVar
 
@@ -16,7 +16,8 @@ Document = bytes | Mapping[str, Any]
 Value = int | bool | str
 T = TypeVar("T")
 _SHOWN_LENGTH = 120
-_CANDIDATES = 2000
+_CANDIDATES, _COMPARED_CHARACTERS = 2000, 1 << 15
+_LEAST_LIKENESS = 0.6
 _MAC = re.compile(r"[0-9a-fA-F]{1,2}(:[0-9a-fA-F]{1,2}){5}")
 
 
@@ -53,13 +54,35 @@ def shown(value: object) -> str:
 
 def unknown(kind: str, name: object, known: Iterable[object]) -> InputError:
     candidates = [c for c in known if isinstance(c, str) and len(c) <= _SHOWN_LENGTH][:_CANDIDATES]
-    nearest = []
+    nearest = None
     if isinstance(name, str) and len(name) <= _SHOWN_LENGTH:
-        qualified = [candidate for candidate in candidates if candidate.endswith(f".{name}")]
-        nearest = qualified or difflib.get_close_matches(name, candidates, n=1)
+        qualified = (candidate for candidate in candidates if candidate.endswith(f".{name}"))
+        nearest = next(qualified, None) or _most_alike(name, candidates)
     return InputError(
-        f"there is no {kind} {shown(name)}" + (f"; did you mean {nearest[0]!r}?" if nearest else "")
+        f"there is no {kind} {shown(name)}" + (f"; did you mean {nearest!r}?" if nearest else "")
     )
+
+
+def _most_alike(name: str, candidates: Sequence[str]) -> str | None:
+    """Find the one that has most of its characters in common with `name`, in order.
+
+    The leader runs this on a tenant's names, for which difflib can take cubic time. So the longest common
+    subsequence is found with a bit for each character of `name`, in one step for each of a candidate's.
+    """
+    places: dict[str, int] = {}
+    for at, character in enumerate(name):
+        places[character] = places.get(character, 0) | 1 << at
+    whole, best = (1 << len(name)) - 1, (_LEAST_LIKENESS, "")
+    for candidate, compared in zip(candidates, itertools.accumulate(map(len, candidates)), strict=True):
+        if compared > _COMPARED_CHARACTERS:
+            break
+        unmatched = whole
+        for character in candidate:
+            matches = unmatched & places.get(character, 0)
+            unmatched = ((unmatched + matches) | (unmatched - matches)) & whole
+        common = len(name) - unmatched.bit_count()
+        best = max(best, (2 * common / max(1, len(name) + len(candidate)), candidate))
+    return best[1] or None
 
 
 def find(among: Mapping[Any, T], name: object, kind: str) -> T:

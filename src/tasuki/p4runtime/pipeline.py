@@ -19,10 +19,22 @@ from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.values import invalid
 
 Thing = TypeVar("Thing")
+_SharedParameters = dict[tuple[int, tuple[p4.Parameter, ...]], Mapping[int, p4.Parameter]]
+"""An action's parameters by their ids, made once for all the tables that have that action."""
 
-# How a P4Info's match type is written in a message, and how the program matches it.
+_LISTED_ONCE = (
+    "tables",
+    "actions",
+    "action_profiles",
+    "counters",
+    "registers",
+    "meters",
+    "digests",
+    "value_sets",
+)
 _MOST_VALUE_SET_FIELDS = 1 << 14
 """Of a set whose P4Info divides a member into more fields than its select has keys."""
+# How a P4Info's match type is written in a message, and how the program matches it.
 _MATCH_TYPES = {
     p4i.MatchField.EXACT: ("exact", "exact"),
     p4i.MatchField.LPM: ("lpm", "lpm"),
@@ -170,7 +182,7 @@ def _bind(
 ) -> Pipeline:
     _require_each_once(info)
     actions, sources = {action.preamble.id: action for action in info.actions}, program.tables()
-    tables = {}
+    tables, shared = {}, _SharedParameters()
     for table in info.tables:
         signature = _named(schema.tables, table.preamble.name, "table")
         source = sources[signature.name]
@@ -178,7 +190,7 @@ def _bind(
             id=table.preamble.id,
             signature=signature,
             fields=_bind_fields(table, signature),
-            actions={ref.id: _bind_action(ref, actions, signature) for ref in table.action_refs},
+            actions={ref.id: _bind_action(ref, actions, signature, shared) for ref in table.action_refs},
             profile_id=table.implementation_id,
             counter=None if p4.is_added(source.direct_counter or "") else source.direct_counter,
             meter=source.direct_meter.name.removeprefix(p4.ROW_ID_PREFIX) if source.direct_meter else None,
@@ -216,7 +228,7 @@ def _bind(
 
 def _require_each_once(info: p4i.P4Info) -> None:
     """The leader works for each thing that is listed, so a P4Info must not multiply what its program has."""
-    for kind in ("tables", "action_profiles", "counters", "registers", "meters", "digests", "value_sets"):
+    for kind in _LISTED_ONCE:
         names = Counter(each.preamble.name for each in getattr(info, kind))
         for name, times in names.most_common(1):
             if times > 1:
@@ -235,14 +247,19 @@ def _bind_fields(table: p4i.Table, signature: p4.TableSignature) -> tuple[MatchF
     return tuple(fields)
 
 
-def _bind_action(ref: p4i.ActionRef, actions: Mapping[int, p4i.Action], table: p4.TableSignature) -> Action:
+def _bind_action(
+    ref: p4i.ActionRef, actions: Mapping[int, p4i.Action], table: p4.TableSignature, shared: _SharedParameters
+) -> Action:
     if ref.id not in actions:
         raise InputError(f"table {table.name!r} names action {ref.id}, which is not there")
-    name, ids = actions[ref.id].preamble.name, [parameter.id for parameter in actions[ref.id].params]
+    name = actions[ref.id].preamble.name
     parameters = _named(table.actions, name, "action")
-    if len(set(ids)) != len(ids) or len(ids) != len(parameters):
-        raise InputError(f"action {name!r} has {len(parameters)} parameters")
-    return Action(ref.id, name, dict(zip(ids, parameters, strict=True)), ref.scope)
+    if (ref.id, parameters) not in shared:
+        ids = [parameter.id for parameter in actions[ref.id].params]
+        if len(set(ids)) != len(ids) or len(ids) != len(parameters):
+            raise InputError(f"action {name!r} has {len(parameters)} parameters")
+        shared[ref.id, parameters] = dict(zip(ids, parameters, strict=True))
+    return Action(ref.id, name, shared[ref.id, parameters], ref.scope)
 
 
 def _bind_profile(profile: p4i.ActionProfile, tables: tuple[Table, ...], schema: Schema) -> Profile:

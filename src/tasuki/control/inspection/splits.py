@@ -63,11 +63,14 @@ def _free_of_charge(split: Split) -> list[dict[str, int]]:
     return found
 
 
-async def graph(
-    leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None
-) -> api.Graph:
+async def graph(leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None) -> bytes:
+    """Return an `api.Graph` as JSON. It may have an edge for each pair of tables, so a worker encodes it."""
     body, split = await _latest(leader, situation, deployment)
-    return await leader.workers.run(partial(_graph, deployment, body, split), tenant)
+    return await leader.workers.run(partial(_encoded_graph, deployment, body, split), tenant)
+
+
+def _encoded_graph(deployment: Deployment, body: bytes, split: Split) -> bytes:
+    return _graph(deployment, body, split).model_dump_json().encode()
 
 
 def _graph(deployment: Deployment, body: bytes, split: Split) -> api.Graph:

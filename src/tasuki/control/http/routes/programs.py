@@ -18,10 +18,11 @@ async def explain(name: str, context: Context) -> api.Explanation:
     return await inspection.explain(context.leader, context.situation, context.find(name), context.tenant)
 
 
-@router.get("/graph")
-async def get_graph(name: str, context: Context) -> api.Graph:
+@router.get("/graph", response_model=api.Graph)
+async def get_graph(name: str, context: Context) -> Response:
     """The latest version's tables, the segments that they are in, and what flows between them."""
-    return await inspection.graph(context.leader, context.situation, context.find(name), context.tenant)
+    encoded = await inspection.graph(context.leader, context.situation, context.find(name), context.tenant)
+    return Response(encoded, media_type="application/json")
 
 
 @router.get("/counters", response_model=api.Counters)

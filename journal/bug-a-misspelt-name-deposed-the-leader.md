@@ -1,0 +1,11 @@
+# A misspelt name deposed the leader
+
+**Seen.** Found by a tester of the clients' interfaces. A tenant's table had 1,000 actions with long, repetitive names, and one small write named another.
+
+**Cause.** The error suggests the nearest name. The leader looked for it with `difflib`, whose time is cubic in the length of such names.
+
+**Fix.** Names are compared by their longest common subsequence, in one step for each character, and 32,768 characters at most.
+
+**Test.** `test_a_name_is_suggested_in_one_step_for_each_character_of_the_others` in `tests/p4/test_loading.py`.
+
+**Cost.** Among over a thousand names, the nearest may be missed.
