@@ -246,3 +246,11 @@ async def test_a_graph_comes_from_its_worker_as_bytes(monkeypatch):
     monkeypatch.setattr(splits, "_graph", lambda *_: graph)
     answer = await splits.graph(SimpleNamespace(workers=SimpleNamespace(run=run)), None, None, "tenant")
     assert api.Graph.model_validate_json(answer) == graph
+
+
+def test_a_graph_that_repeats_long_names_beyond_all_use_is_turned_down(monkeypatch):
+    edge = api.GraphEdge(writer="a", reader="b", bits=1, values=("n" * (1 << 20),))
+    graph = api.Graph(name="app", version=1, carried_bytes=(), tables=(), edges=(edge,) * 64)
+    monkeypatch.setattr(splits, "_graph", lambda *_: graph)
+    with pytest.raises(InputError, match="over 64 MiB"):
+        splits._encoded_graph(SimpleNamespace(name="app"), b"", None)

@@ -9,7 +9,7 @@ from tasuki import p4
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4runtime import arrays
-from tasuki.p4runtime.p4info import read_p4info
+from tasuki.p4runtime.p4info import packet_out_fields, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.pipeline import Array, load_pipeline
 from tests.support import externs
@@ -107,6 +107,12 @@ def with_empty_fields_in_a_value_set(info):
         info.value_sets[0].match.add(id=number)
 
 
+def with_one_field_many_times(info):
+    header = info.controller_packet_metadata.add(preamble={"name": "packet_out"})
+    for _ in range(257):
+        header.metadata.add(id=1)
+
+
 def with_many_fields_in_a_header(info):
     header = info.controller_packet_metadata.add(preamble={"name": "packet_in"})
     for number in range(1, 258):
@@ -119,6 +125,7 @@ def with_many_fields_in_a_header(info):
         with_a_digest_twice,
         with_an_action_twice,
         with_empty_fields_in_a_value_set,
+        with_one_field_many_times,
         with_many_fields_in_a_header,
     ],
 )
@@ -126,6 +133,12 @@ def test_a_p4info_cannot_multiply_the_leaders_work(change):
     described_otherwise(lambda _: None)
     with pytest.raises(InputError, match=r"times|fields"):
         described_otherwise(change)
+
+
+def test_little_is_stored_of_a_packet_outs_header_however_it_is_described():
+    header = {"preamble": {"name": "packet_out"}, "metadata": [{"id": 1, "name": "n" * 10_000}]}
+    info = p4i.P4Info(controller_packet_metadata=[header] * 100)
+    assert len(repr(packet_out_fields(p4.load_program(PROGRAM), json_format.MessageToJson(info)))) < 100
 
 
 def test_a_packet_out_is_kept_no_larger_than_its_frame():

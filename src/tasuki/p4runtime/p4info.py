@@ -10,8 +10,10 @@ from finsy.proto import p4i
 from google.protobuf import json_format, text_format
 
 from tasuki import p4
+from tasuki.digests import digest
 from tasuki.entries import Schema
 from tasuki.errors import InputError
+from tasuki.p4runtime.packets import MOST_FIELDS
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
 
@@ -21,6 +23,7 @@ _MATCH_TYPES = {
     "ternary": p4i.MatchField.TERNARY,
     "range": p4i.MatchField.RANGE,
 }
+_LONGEST_KEPT_NAME = 63
 _PREFIX_SHIFT = 24
 _WORD = (1 << 32) - 1
 
@@ -148,13 +151,24 @@ def _add_value_sets(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) 
             described.match.add(id=number, bitwidth=bits, match_type=p4i.MatchField.EXACT)
 
 
-def packet_out_fields(program: p4.Program, p4info: str | None) -> tuple[tuple[str, int], ...]:
-    """Return the names and widths of the fields that go in front of a controller's packets."""
+def packet_out_fields(program: p4.Program, p4info: str | None) -> tuple[tuple[str, int], ...] | None:
+    """Return the names and widths of the fields that go in front of a controller's packets.
+
+    They are stored and sent with routes, so a long name goes by its digest. With too many fields, no
+    controller can send any, and this returns None.
+    """
     info = p4i.P4Info() if p4info is None else read_p4info(p4info)
     if p4info is None:
         _add_controller_headers(info, program)
-    headers = (each for each in info.controller_packet_metadata if each.preamble.name == PACKET_OUT)
-    return tuple((field.name, field.bitwidth) for header in headers for field in header.metadata)
+    fields = {each.preamble.name: each.metadata for each in info.controller_packet_metadata}.get(
+        PACKET_OUT, ()
+    )
+    if len(fields) > MOST_FIELDS:
+        return None
+    return tuple(
+        (digest(field.name.encode()) if len(field.name) > _LONGEST_KEPT_NAME else field.name, field.bitwidth)
+        for field in fields
+    )
 
 
 def _add_controller_headers(info: p4i.P4Info, program: p4.Program) -> None:

@@ -9,7 +9,7 @@ from tasuki.errors import InputError
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
 
 _MOST_HEADER_BITS = 8 * 4096
-_MOST_FIELDS = 256
+MOST_FIELDS = 256
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,8 +23,8 @@ class ControllerHeader:
         bits = {field.id: field.bitwidth for field in described.metadata} if described else {}
         if min(bits.values(), default=0) < 0 or sum(bits.values()) > _MOST_HEADER_BITS:
             raise InputError(f"a controller's header has from 0 to {_MOST_HEADER_BITS} bits")
-        if len(bits) > _MOST_FIELDS:
-            raise InputError(f"a controller's header has {_MOST_FIELDS} fields at most")
+        if described and len(described.metadata) > MOST_FIELDS:
+            raise InputError(f"a controller's header has {MOST_FIELDS} fields at most")
         return cls(bits)
 
     @property

@@ -10,8 +10,12 @@ from tasuki.control.builds import decode_split
 from tasuki.control.inspection.sources import SourceNames, sessions_left_out
 from tasuki.control.leader import Leader
 from tasuki.control.request import read_request
+from tasuki.errors import InputError
 from tasuki.rollout import Deployment, Release, Situation, version_key
 from tasuki.split import Edge, Split, dependency_graph
+
+LARGEST_GRAPH_BYTES = 64 << 20
+_BYTES_AROUND_A_NAME = 16
 
 
 async def split_of(leader: Leader, release: Release) -> Split:
@@ -70,7 +74,11 @@ async def graph(leader: Leader, situation: Situation, deployment: Deployment, te
 
 
 def _encoded_graph(deployment: Deployment, body: bytes, split: Split) -> bytes:
-    return _graph(deployment, body, split).model_dump_json().encode()
+    found = _graph(deployment, body, split)
+    names = (name for edge in found.edges for name in (edge.writer, edge.reader, *edge.values))
+    if sum(len(name) + _BYTES_AROUND_A_NAME for name in names) > LARGEST_GRAPH_BYTES:
+        raise InputError(f"The graph of {deployment.name} would take over {LARGEST_GRAPH_BYTES >> 20} MiB.")
+    return found.model_dump_json().encode()
 
 
 def _graph(deployment: Deployment, body: bytes, split: Split) -> api.Graph:
