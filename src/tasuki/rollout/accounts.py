@@ -30,16 +30,18 @@ def absorb(
     tally = state.tallies.get(node) or Tally()
     if (report.boot, report.sequence) == (tally.boot, tally.sequence):
         return
-    if before_restart and before_restart.has_left and before_restart.boot == tally.boot != report.boot:
+    if before_restart and before_restart.boot == tally.boot != report.boot:
         absorb(state, node, before_restart, None, now_s)
+        if tally.strays:
+            note_strays(state, node, before_restart)
         tally = state.tallies[node]
     if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
         retire_pipeline(state, node, now_s)
         tally = replace(tally, counters={})
     if report.boot != tally.boot:
-        for deployment, counts in _last_counts(tally, before_restart).items():
+        for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
-        _count_lost_strays(state, node, _last_strays(tally, before_restart))
+        _count_lost_strays(state, node, tally.strays)
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
@@ -114,13 +116,6 @@ def note_strays(state: State, node: str, report: NodeReport) -> None:
         state.tallies[node] = replace(tally, strays=report.strays)
 
 
-def _last_strays(tally: Tally, before_restart: NodeReport | None) -> Mapping[int, int]:
-    """Return the strays that go with `_last_counts`, in which some of the tally's may be counted by now."""
-    if tally.strays and before_restart and before_restart.boot == tally.boot:
-        return before_restart.strays
-    return tally.strays
-
-
 def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -> None:
     """Count them as their endpoint would have, had it lived to give them up."""
     if not strays:
@@ -148,15 +143,28 @@ def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tu
 
 
 def with_latest_counts(given: State, observed: Observed) -> State:
-    """Bring the tallies' packet counts up to date, and no more. `absorb` takes the same reports later."""
+    """Bring the tallies' packet counts up to date. `absorb` takes the same reports later."""
     state = replace(given, tallies=given.tallies.copy())
     for node, tally in given.tallies.items():
         for report in (observed.reports.get(node), observed.before_restart.get(node)):
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
                 kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
                 strays = report.strays if tally.strays else {}
-                state.tallies[node] = replace(tally, counts=kept, strays=strays)
+                balances = _with_buffered(tally.balances, report)
+                state.tallies[node] = replace(tally, counts=kept, balances=balances, strays=strays)
     return state
+
+
+def _with_buffered(balances: Mapping[int, int], report: NodeReport) -> Mapping[int, int]:
+    """Raise a node's balances where it buffers packets, of which no other node could tell after its crash.
+
+    None may fall here. What has come out is dated against its sources' reports, as only a step can do.
+    """
+    raised = dict(balances)
+    for number, progress in report.generations.items():
+        if progress.buffered and progress.balance > balances.get(number, 0):
+            raised[number] = progress.balance
+    return raised
 
 
 def have_tallies_moved(before: State, after: State) -> bool:
@@ -182,11 +190,6 @@ def retire_node(state: State, node: str, now_s: float) -> None:
     _count_lost_strays(state, node, tally.strays)
     for deployment, counts in tally.counts.items():
         add_to_totals(state, deployment, counts=counts)
-
-
-def _last_counts(tally: Tally, before_restart: NodeReport | None) -> Mapping[str, Mapping[str, int]]:
-    """Return the last counts of the tally's boot. Later ones than its own may have been shown already."""
-    return before_restart.counts if before_restart and before_restart.boot == tally.boot else tally.counts
 
 
 def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict[str, Counter[str]]:
