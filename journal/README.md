@@ -125,7 +125,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)
 - [A woken rack's backlog can be passed](bug-a-woken-racks-backlog-was-divided.md)
-- [A write that a switch cannot apply pins its deployment](bug-a-failing-write-pins-its-deployment.md)
+- [A write that a switch cannot apply pins its deployment to its hosts](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
 - [An edit gives a new row the buckets of its deleted namesake](bug-an-edit-gives-a-new-row-its-namesakes-buckets.md)
 - [An only orchestrator makes no edit while its temporary folder is full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
@@ -325,6 +325,7 @@ Some of these name a part that is still open.
 - [A slow leader never finished an edit](bug-a-slow-leader-never-finishes-an-edit.md)
 - [A slow planned stop lost every tenant's registers](bug-slow-stop-loses-registers.md)
 - [A slow program within its demand starved its switch](bug-a-slow-program-starved-its-switch.md)
+- [A slow step hid a rack's last report](bug-a-slow-step-hid-a-racks-last-report.md)
 - [A spare switch caused a refusal](bug-a-spare-switch-caused-a-refusal.md)
 - [A split mangled negative arguments](bug-a-split-mangled-negative-arguments.md)
 - [A stall in a flip reordered a flow](bug-a-stall-in-a-flip-reordered-a-flow.md)

@@ -1,4 +1,4 @@
-"""A write that a switch cannot apply keeps its own deployment where it is, and leaves no other waiting."""
+"""A write that a switch cannot apply keeps its own deployment on its hosts, and leaves no other waiting."""
 
 from dataclasses import replace
 from types import SimpleNamespace
@@ -9,9 +9,11 @@ from structlog.testing import capture_logs
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.forwarding.feeds import take_feed
 from tasuki.rollout import Stage, hosts_of, intent
+from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
-from tests.simulator.writes import Replica, WritingWorld
+from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
+from tests.simulator.writes import Replica, WritingLeader, WritingWorld
 
 
 class Failing(Scenario, WritingWorld):
@@ -45,10 +47,13 @@ def answer_of_a_switch_that_fails(feed):
     return answer
 
 
-def with_a_write_that_fails(*, is_slow: bool = False) -> Failing:
+def with_a_write_that_fails(*, is_slow: bool = False, earlier_writes: tuple[str, ...] = ()) -> Failing:
     cluster = Failing()
     cluster.deploy("a", "xy")
     cluster.deploy("b", "z")
+    for table in earlier_writes:
+        cluster.leader.write("a", {(table, 1): 1})
+        cluster.until(lambda: not cluster.leader.asked)
     cluster.is_failing, cluster.is_slow = True, is_slow
     cluster.leader.write("a", {("repeated", 0): 1})
     cluster.leader.writer._unsaved.clear()  # Its caller has given up.
@@ -104,9 +109,74 @@ def test_a_first_write_does_not_wait_for_routes_that_a_busy_switch_has_yet_to_ta
     assert feeding.lagging == [untaken.number]
 
 
-@pytest.mark.xfail(reason="New routes wait for a write that their hosts cannot apply.", strict=True)
-def test_a_switch_that_only_forwards_its_packets_is_drained():
-    cluster = with_a_write_that_fails()
-    current = cluster.leader.state.current("a")
-    ask_for(cluster, "m", [min(name for name in current.routing.carrying if "spine" in name)])
+def a_spine_of(cluster: Failing) -> str:
+    return min(name for name in cluster.leader.state.current("a").routing.carrying if "spine" in name)
+
+
+@pytest.mark.parametrize("has_a_new_leader", [False, True])
+@pytest.mark.parametrize("earlier_writes", [(), ("repeated",), ("repeated", "t0"), ("repeated", "t1")])
+def test_a_switch_that_only_forwards_its_packets_is_drained(earlier_writes, has_a_new_leader):
+    """The simulator holds each packet to the writes that had been answered when it entered."""
+    cluster = with_a_write_that_fails(earlier_writes=earlier_writes)
+    if has_a_new_leader:
+        cluster.leader = WritingLeader(cluster)
+    ask_for(cluster, "m", [a_spine_of(cluster)])
     cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=10)
+    cluster.wait(1)
+    cluster.is_failing = False
+    cluster.expect_nothing_lost()
+
+
+@pytest.mark.xfail(reason="Its successor cannot apply the write either.", raises=AssertionError, strict=True)
+def test_so_is_one_that_runs_a_segment():
+    cluster = with_a_write_that_fails()
+    ask_for(cluster, "m", [hosts_of(cluster.situation, cluster.deployment("a"))[0]])
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=15)
+
+
+def test_its_routes_are_repaired_when_such_a_switch_dies():
+    cluster = with_a_write_that_fails(earlier_writes=("repeated",))
+    cluster.fail_node(spine := a_spine_of(cluster), "kill", 100)
+    cluster.until(lambda: spine not in cluster.leader.state.current("a").routing.lasting, within_s=3)
+
+
+def test_the_drain_says_why_if_the_hosts_take_no_feed_at_all():
+    cluster = with_a_write_that_fails(earlier_writes=("repeated",))
+    cluster.is_slow = True
+    ask_for(cluster, "m", [spine := a_spine_of(cluster)])
+    cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=15)
+    assert [each.code for each in progress_of(cluster, "m").blocked[spine]] == ["writes"]
+
+
+class FailingNowAndThen(WritingWorld):
+    """For some seconds at a time, half of the switches can apply no write."""
+
+    full: frozenset[str] = frozenset()
+    until_s = 0.0
+
+    def storm(self) -> None:
+        if self.now_s > self.until_s + 1:
+            self.full = frozenset(name for name in sorted(self.fabric.switches) if self.rng.random() < 0.5)
+            self.until_s = self.now_s + self.rng.uniform(1, 5)
+        super().storm()
+
+    def _deliver_feeds(self) -> None:
+        feeds, self.feeds = self.feeds, []
+        for node, feed, sender in feeds:
+            if feed.records and node in self.full and self.now_s < self.until_s:
+                sender.writer.hear(node, answer_of_a_switch_that_fails(feed))
+            else:
+                self.feeds.append((node, feed, sender))
+        super()._deliver_feeds()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_every_promise_holds_while_writes_fail_now_and_then(seed):
+    FailingNowAndThen.of(seed, "roomy").run()
+
+
+def test_the_checks_notice_routes_that_are_committed_before_they_are_level(monkeypatch):
+    monkeypatch.setattr(feeding._Audience, "is_level_with", lambda *_: True)
+    with pytest.raises(BrokenPromiseError, match=ONE_VERSION):
+        for seed in range(100):
+            FailingNowAndThen.of(seed, "roomy").run()

@@ -9,6 +9,8 @@ Three rules give each packet all the writes up to one revision, and none after:
 3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
    until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
    One that a log's first write overtakes lags too, unless the planner may already have seen it as ready.
+   A host that fails to apply a write would keep it lagging for good. So then it is enough to be *level* with
+   the serving generation, whose stamps are at least every revision that has ever been live.
 
 A new leader first asks the hosts that it inherits which revision they have. If one has more than the store,
 then the store is an old copy, and a new write would take a revision that the switches pass over.
@@ -83,6 +85,22 @@ class _Audience:
         """Return the revision that a packet which entered now would meet, at the least."""
         return math.inf if self.log.is_empty else min([host.stamp for host in self.firsts], default=math.inf)
 
+    def is_failing(self) -> bool:
+        return any(host.has_failed for host in self.hosts.values())
+
+    def is_level_with(self, serving: "_Audience", joined_at: int) -> bool:
+        """Say whether each host has all that it could need for packets, were these routes to replace those.
+
+        One that is in both has a single replica for them, and so every write that their packets can meet.
+        """
+        stamps = {host.node: host.stamp for host in serving.firsts if host.has_answered}
+        if not stamps or self.generation.release != serving.generation.release:
+            return False
+        if any(host.stamp < stamps.get(host.node, max(stamps.values())) for host in self.firsts):
+            return False
+        shared = {(host.node, host.segment) for host in serving.laters}
+        return all((host.node, host.segment) in shared or host.covered >= joined_at for host in self.laters)
+
 
 class Feeding:
     """`revision` is the last durable one. `is_ahead` says that a host has writes which the store lacks.
@@ -99,6 +117,7 @@ class Feeding:
         self._fed_nodes: set[str] = set()
         self._has_followed = False
         self._audiences: dict[int, _Audience] = {}
+        self._serving: _Audience | None = None
         self._shut: set[int] = set()
         self._numbers = itertools.count()
 
@@ -113,8 +132,8 @@ class Feeding:
 
     @property
     def is_failing(self) -> bool:
-        """Whether a host could not apply its last feed. New routes to such a one would stay `lagging`."""
-        return any(host.has_failed for each in self._audiences.values() for host in each.hosts.values())
+        """Whether a host could not apply its last feed. Another release on such a one stays `lagging`."""
+        return any(audience.is_failing() for audience in self._audiences.values())
 
     @property
     def generations(self) -> list[Generation]:
@@ -150,6 +169,7 @@ class Feeding:
                     or not committed  # Then it is not followed through every report.
                     or all(situation.progress(host.node, generation) for host in audience.hosts.values())
                 )
+        self._serving = self._audiences.get(committed[-1].number) if committed else None
         self.is_idle &= known.keys() == self._audiences.keys()
         self._has_followed = True
 
@@ -248,11 +268,14 @@ class Feeding:
             return
         hosts = audience.hosts.values()
         if audience.joined_at is None and all(
-            h.has_seen_the_end or h.covered == self.revision for h in hosts
+            h.has_seen_the_end or h.has_failed or h.covered == self.revision for h in hosts
         ):
             audience.joined_at = self.revision
-        if audience.joined_at is not None:
-            audience.is_lagging = min(audience.live(), audience.prepared()) < audience.joined_at
+        if audience.joined_at is None:
+            return
+        audience.is_lagging = min(audience.live(), audience.prepared()) < audience.joined_at
+        if audience.is_lagging and self._serving and self._serving.is_failing():
+            audience.is_lagging = not audience.is_level_with(self._serving, audience.joined_at)
 
     def _is_due(self, host: _Host, log: Log, stamp: int, now_s: float) -> bool:
         if host.under_way is not None:
@@ -268,6 +291,11 @@ class Feeding:
         if host.through is None:
             return Feed(number, generation, host.segment)
         self._fed_nodes.add(host.node)
+        if host.has_failed and host.through >= audience.log.floor:
+            short = _before_its_next_record(host, audience.log, max(host.through, host.covered))
+            if short > host.through or min(stamp, short) > host.stamp:
+                stamp, floor = min(stamp, short), audience.log.floor
+                return Feed(number, generation, host.segment, host.through, short, (), floor, stamp)
         records, size_bytes, through = [], 0, self.revision
         for record in audience.log.after(max(host.through, host.covered)):
             changes = {space: each for space, each in record.changes.items() if space.name in host.tables}
@@ -282,6 +310,15 @@ class Feeding:
         return Feed(
             number, generation, host.segment, host.through, through, tuple(records), audience.log.floor, stamp
         )
+
+
+def _before_its_next_record(host: _Host, log: Log, revision: int) -> int:
+    """Return how far beyond a revision a host can be brought without applying anything."""
+    for record in log.after(revision):
+        if not host.tables.isdisjoint(tables_in(record)):
+            break
+        revision = record.revision
+    return revision
 
 
 def _can_carry_new_packets(situation: Situation, old: Generation) -> bool:
