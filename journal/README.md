@@ -402,6 +402,7 @@ Some of these name a part that is still open.
 - [An edit that needed a switch which had just failed got 409](bug-a-failure-got-an-edit-refused-too-soon.md)
 - [An edit that resized a meter refilled its buckets](bug-a-resized-meter-is-refilled.md)
 - [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
+- [An edit waited for good with flows that a drain had cut off](bug-an-edit-waited-with-cut-off-flows.md)
 - [An edit whose caller gave up took rows that it could not hold](bug-a-cancelled-edit-took-a-misfit.md)
 - [An edit with keep_entries reverted a value set](bug-an-edit-reverted-a-value-set.md)
 - [An edit with no presets zeroed a preset register](bug-edit-forgets-presets.md)

@@ -400,6 +400,10 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         and (yield from _recall_switches(situation, router, current, proposal))
     ):
         proposal, obstacles = yield from router.propose(situation, deployment)
+    if current and release_to_run(situation, deployment) != deployment.serving:
+        flip = yield from router.still_cut_off(situation, deployment, proposal)
+        if flip and flip.release != deployment.serving and not harm(current.routing, flip.routing):
+            proposal, obstacles = flip, ()
 
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
@@ -532,7 +536,10 @@ def install(state: State, generation: Generation) -> None:
 class Router:
     """Proposes generations. Workers make the routes: side by side at first, and again if they do not fit."""
 
-    def __init__(self, lenders: frozenset[int], step: Step, *, may_wait: bool) -> None:
+    def __init__(
+        self, lenders: frozenset[int], step: Step, *, may_wait: bool, without: frozenset[str] = frozenset()
+    ) -> None:
+        self._without = without
         self._lenders = lenders
         self._step = step
         self._may_wait = may_wait
@@ -590,6 +597,24 @@ class Router:
         obstacles = harm(staying.routing, best.routing)
         return (staying, obstacles) if obstacles else (best, ())
 
+    def still_cut_off(
+        self, situation: Situation, deployment: Deployment, proposal: Generation | Refusal
+    ) -> Procedure[Generation | None]:
+        """Offer other routes, if a proposal has no room for flows that a drain had leave to cut off.
+
+        Those flows wait for room, and no flip or detour should wait with them. So these routes go on doing
+        without the switches that have come back.
+        """
+        current = situation.state.current(deployment.id)
+        if current is None or not current.has_leave_to_drop or isinstance(proposal, Refusal):
+            return None
+        back = frozenset(rest.what_is_back(situation, current) & situation.fabric.switches.keys())
+        if not back or is_hit(situation, current) or not worsened_links(current.routing, proposal.routing):
+            return None
+        router = Router(self._lenders, (), may_wait=False, without=back)
+        other, _ = yield from router.propose(situation, deployment)
+        return None if isinstance(other, Refusal) or worsened_links(current.routing, other.routing) else other
+
     def _generation(
         self, situation: Situation, deployment: Deployment, serial: int | None
     ) -> Procedure[Generation | Refusal]:
@@ -598,7 +623,10 @@ class Router:
         if release is None:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
         unscheduled = route_job(situation, deployment, release)
-        job = self._scheduled(situation, release, unscheduled) or unscheduled
+        if self._without:
+            job = unscheduled = _keeping_off(unscheduled, release, self._without)
+        else:
+            job = self._scheduled(situation, release, unscheduled) or unscheduled
         routing = yield from self._route_with_cells(situation, release, job)
         if job.is_explicit and self._is_schedule_void(situation, deployment, routing):
             job = unscheduled
@@ -620,6 +648,7 @@ class Router:
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
         is_makeshift = bool(borrows_from or job.without_bypasses)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
+        missing = _missing(situation, deployment, release, routing, is_makeshift=is_makeshift)
         return Generation(
             number=state.next_serial(),
             deployment=deployment.id,
@@ -627,7 +656,7 @@ class Router:
             routing=routing,
             first_tags=first_tags,
             hosts=unscheduled.hosts,
-            missing=_missing(situation, deployment, release, routing, is_makeshift=is_makeshift),
+            missing=missing | self._without,
             created_s=now_s,
             waits=waits,
             silent_waits=silent_waits,
@@ -747,6 +776,14 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
         reserved=release.reserved_for_passes,
         side_paths=release.placement.side_paths,
     )
+
+
+def _keeping_off(job: RouteJob, release: Release, switches: frozenset[str]) -> RouteJob:
+    """Return a job that treats some more switches as draining."""
+    outage = replace(job.outage, draining=job.outage.draining | switches)
+    hosts = tuple(tuple(host for host in row if host not in switches) for row in job.hosts)
+    primary = release.routes_without(outage.nodes | outage.draining)
+    return replace(job, hosts=hosts, outage=outage, primary=primary)
 
 
 def _borrowed_from(

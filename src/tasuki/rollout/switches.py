@@ -31,6 +31,7 @@ from tasuki.rollout.routes import (
     install,
     lent_releases,
     needless_harm,
+    newly_stranded,
     route_job,
     unreserved_entries,
 )
@@ -635,6 +636,9 @@ def _detour(
     after, _ = yield from router.propose(trial, deployment)
     if isinstance(after, Refusal):
         return after.reasons
+    other = yield from router.still_cut_off(trial, deployment, after)
+    if other and not newly_stranded(before.routing, other.routing):
+        after = other
     if after.release is not None and (
         reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
     ):
