@@ -569,3 +569,4 @@ Some of these name a part that is still open.
 - [`trace` called a delivered multicast dropped](bug-trace-of-a-multicast.md)
 - [`trace` called a packet red that was green](bug-trace-clock.md)
 - [Keep_entries changed which of two equal rows wins](bug-kept-rows-changed-their-order.md)
+- [Writes of empty replicas deposed the leader](bug-writes-of-empty-replicas-deposed-the-leader.md)

@@ -1,5 +1,4 @@
 import json
-import sys
 from dataclasses import replace
 
 import pytest
@@ -11,6 +10,7 @@ from tests.support.programs import samples
 from tests.support.programs.drawing import draw
 from tests.support.programs.mutation import fuzz
 from tests.support.programs.samples import OUT, SCRATCH, A, B, frame, out_of, running
+from tests.support.steps import counted_steps
 
 
 def typed(kind, value):
@@ -227,17 +227,8 @@ def test_a_control_cannot_take_the_name_of_what_the_loader_adds(name, counter):
 
 def test_a_name_is_suggested_in_one_step_for_each_character_of_the_others():
     """The leader does this for a tenant's write. difflib takes some 100,000 steps for each of these."""
-    known, steps = [("aab" * 40)[:114] + f"{number:04}" for number in range(20)], []
-
-    def count(*_):
-        steps.append(None)
-        return count
-
-    tracer = sys.gettrace()
-    sys.settrace(count)
-    try:
+    known = [("aab" * 40)[:114] + f"{number:04}" for number in range(20)]
+    with counted_steps() as steps:
         error = faults.unknown("action", "a" * 120, known)
-    finally:
-        sys.settrace(tracer)
     assert "did you mean 'aabaab" in str(error)
     assert len(steps) < 10 * sum(map(len, known))

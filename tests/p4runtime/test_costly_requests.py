@@ -18,12 +18,14 @@ from tasuki.control.entries import Reading
 from tasuki.control.http.routes.entries import _as_json
 from tasuki.control.inspection import splits
 from tasuki.control.p4runtime import batches
+from tasuki.control.p4runtime.kinds import kind_of
 from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.pipeline_configs import load_config
-from tasuki.entries import TableEntry
+from tasuki.entries import TableEntry, Verb
 from tasuki.errors import InputError
 from tasuki.writes import Written
 from tests.support.p4runtime import (
+    IDS,
     INSERT,
     MODIFY,
     P4INFO_TEXT,
@@ -35,6 +37,7 @@ from tests.support.p4runtime import (
     exact,
     frame,
 )
+from tests.support.steps import counted_steps
 from tests.support.waiting import PATIENCE_S
 from tests.writes.test_large_groups import selecting
 
@@ -233,6 +236,29 @@ def test_the_keys_that_a_batch_leaves_out_are_counted(new_switch):
     deletion = p4r.Update.DELETE, p4r.TableEntry(table_id=table_id, match=match)
     assert controller.write(deletion) == ["NOT_FOUND"]
     assert controller.write(*[deletion] * 5000) == TOO_MUCH
+
+
+MANY = [{}] * 100_000
+LONG_LISTS = {
+    "replicas": {"packet_replication_engine_entry": {"multicast_group_entry": {"replicas": MANY}}},
+    "match": {"table_entry": {"table_id": IDS["hosts"], "match": MANY}},
+    "parameters": {"table_entry": exact("hosts", 1, action("forward", 2))},
+    "members": {
+        "action_profile_group": {"action_profile_id": IDS["selector"], "group_id": 1, "members": MANY}
+    },
+}
+
+
+@pytest.mark.parametrize("name", LONG_LISTS)
+def test_a_list_that_is_too_long_is_turned_down_without_a_look_at_each_item(name):
+    """Two bytes make an item, and an update is one step of the leader's."""
+    pipeline, entity = load_config("app", document(100)).pipeline, p4r.Entity(**LONG_LISTS[name])
+    if name == "parameters":
+        entity.table_entry.action.action.MergeFrom(p4r.Action(params=MANY))
+    kind, message = kind_of(entity)
+    with counted_steps() as steps, pytest.raises(GRPCError):
+        kind.plan(pipeline, Verb.INSERT, message)
+    assert len(steps) < 1000
 
 
 async def test_a_graph_comes_from_its_worker_as_bytes(monkeypatch):

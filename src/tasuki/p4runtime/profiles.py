@@ -6,7 +6,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.entries import Group, Kind, Member, Space, Verb, View
 from tasuki.p4runtime.pipeline import Profile
-from tasuki.p4runtime.tables import group_size, read_call, write_call
+from tasuki.p4runtime.tables import group_size, read_call, require_few_members, write_call
 from tasuki.p4runtime.values import invalid
 
 
@@ -32,6 +32,7 @@ def read_group(profile: Profile, verb: Verb, message: p4r.ActionProfileGroup) ->
         return Group(profile.name, message.group_id)
     if message.max_size < 0 or 0 < profile.max_group_size < message.max_size:
         raise invalid(f"A group of {profile.name!r} cannot have a max_size of {message.max_size}.")
+    require_few_members(message.members)
     members = tuple((member.member_id, member.weight) for member in message.members)
     size, most = group_size(profile, [weight for _, weight in members]), message.max_size
     if len(dict(members)) < len(members):

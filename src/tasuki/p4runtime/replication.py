@@ -10,6 +10,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import p4
 from tasuki.entries import TableEntry
+from tasuki.p4.replication.groups import MOST_REPLICAS
 from tasuki.p4runtime.values import invalid, to_number
 
 _PORT_BITS = 32
@@ -52,6 +53,8 @@ def write_row(row: TableEntry) -> p4r.PacketReplicationEngineEntry:
 
 
 def _replicas(messages: Any) -> list[dict[str, int]]:
+    if len(messages) > MOST_REPLICAS:
+        raise invalid(f"A group or a session may have {MOST_REPLICAS} replicas.")
     pairs = []
     for replica in messages:
         if replica.backup_replicas:

@@ -4,6 +4,8 @@ A message has parts that mean nothing to a switch, and must still be read back: 
 actions of a one-shot group were given. Those are kept in the row's `metadata`, as a message of their own.
 """
 
+from collections.abc import Sized
+
 from finsy.proto import p4i, p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
@@ -56,9 +58,9 @@ def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEnt
 
 
 def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
-    given = {field.field_id: field for field in message.match}
+    given = {field.field_id: field for field in message.match[: len(table.fields) + 1]}
     if len(given) < len(message.match):
-        raise invalid("The match has a field twice.")
+        raise invalid("The match has a field twice, or more fields than its table.")
     match = []
     for field, key in zip(table.fields, table.signature.keys, strict=True):
         part = _read_field(field, given.pop(field.id, None))
@@ -86,11 +88,17 @@ def read_call(table: Table, message: p4r.Action) -> Call:
     action = table.actions.get(message.action_id)
     if action is None:
         raise invalid(f"Table {table.name!r} has no action with id {message.action_id}.")
-    given = {parameter.param_id: parameter.value for parameter in message.params}
+    given = {parameter.param_id: parameter.value for parameter in message.params[: len(action.parameters)]}
     if len(given) < len(message.params) or given.keys() != action.parameters.keys():
         raise invalid(f"Action {action.name!r} needs each of parameters {list(action.parameters)} once.")
     arguments = [to_number(given[number], p.bits, p.name) for number, p in action.parameters.items()]
     return Call(action.name, tuple(arguments))
+
+
+def require_few_members(members: Sized) -> None:
+    """Two bytes make a member, so their number is checked before any is looked at."""
+    if len(members) > MOST_CALLS:
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A group may have {MOST_CALLS} members.")
 
 
 def group_size(profile: Profile, weights: list[int]) -> int:
@@ -188,6 +196,7 @@ def _read_one_shot(
         raise GRPCError(
             Status.UNIMPLEMENTED, "A one-shot group needs an action, and the selector's own mode."
         )
+    require_few_members(given.action_profile_actions)
     size = group_size(profile, [member.weight for member in given.action_profile_actions])
     if 0 < profile.max_group_size < size:
         raise invalid(f"A group of {profile.name!r} has a size of at most {profile.max_group_size}.")

@@ -41,8 +41,9 @@ def write_members(value_set: ValueSet) -> p4r.ValueSetEntry:
 
 
 def _read_member(value_set: ValueSet, member: p4r.ValueSetMember) -> int:
-    given = {field.field_id: field for field in member.match}
-    if any(not field.HasField("exact") for field in member.match):
+    fields = member.match[: len(value_set.field_bits)]
+    given = {field.field_id: field for field in fields}
+    if any(not field.HasField("exact") for field in fields):
         raise GRPCError(Status.UNIMPLEMENTED, "A value set's members are matched exactly.")
     if len(given) < len(member.match) or given.keys() != value_set.field_bits.keys():
         raise invalid(

@@ -263,7 +263,7 @@ async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], p
             if plan.update and isinstance(plan.update.entity, TableEntry):
                 call_count += len(plan.update.entity.calls)
         except GRPCError as error:
-            batch.reject(position, error.with_traceback(None))
+            batch.reject(position, GRPCError(error.status, calls.shortened(error.message)))
         if call_count > MOST_CALLS_IN_A_BATCH:
             most = f"The weights in a batch may add up to {MOST_CALLS_IN_A_BATCH}."
             raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
