@@ -160,6 +160,7 @@ Some of these name a part that is still open.
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
 - [A packet-out header went unbounded into the state and to endpoints](bug-a-packet-out-header-went-unbounded-into-the-state.md)
+- [A Read that nobody took kept its turn](bug-an-unread-read-kept-its-turn.md)
 - [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
@@ -449,6 +450,7 @@ Some of these name a part that is still open.
 - [Digests were lost while a new leader was not yet ready to fetch them](bug-digests-aged-while-no-leader-fetched-them.md)
 - [Drops went on after a lost copy was rebuilt](bug-drops-went-on-after-a-copy-was-rebuilt.md)
 - [Each new leader had a drain stand back for repairs again](bug-new-leaders-kept-a-drain-standing-back.md)
+- [Each of many digests had a room of its own in the leader](bug-many-digests-each-had-their-own-room.md)
 - [Earlier drops hid the packets that a restore lost](bug-earlier-drops-hid-what-a-restore-lost.md)
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
 - [Egress never ran for a copy to port 511](bug-egress-never-ran-for-a-copy-to-port-511.md)

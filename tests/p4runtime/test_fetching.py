@@ -7,10 +7,14 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from finsy.proto import p4r
+from grpclib.const import Status
 
-from tasuki.control.p4runtime import notifying, streams
+from tasuki.control.domain import fleet
+from tasuki.control.p4runtime import batches, notifying, streams
 from tasuki.control.p4runtime.loans import Loan
 from tasuki.control.p4runtime.switch import Controllers
+from tasuki.control.pacing import Pace
+from tasuki.emulator.device import reads
 from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S, Origin
 from tasuki.wire.p4runtime import calls
 
@@ -25,6 +29,11 @@ async def forever(*_) -> None:
 async def take_turns() -> None:
     for _ in range(10):
         await asyncio.sleep(0)
+
+
+def stop(pump: notifying._DigestPump) -> None:
+    for fetch in pump._fetches.values():
+        fetch.cancel()
 
 
 @pytest.fixture
@@ -45,13 +54,39 @@ async def test_only_the_hosts_that_a_new_leader_finds_are_asked_for_the_digests_
     found, joined = notifying._Host("s1", "edited"), notifying._Host("s1", "restored")
     async with asyncio.TaskGroup() as tasks:
         pump = notifying._DigestPump(reader.switch, Mock(), tasks)
-        for hosts in ({found}, {found, joined}, set()):
+        for hosts in ({found}, {found, joined}):
             await pump._wanted_digests()
             pump._fetch_from(hosts)
             await take_turns()
+        stop(pump)
     read_for_s = {call.args[:2]: call.args[-1] / 1e6 for call in fetch.call_args_list}
     assert read_for_s[found] == LONGEST_ABSENCE_S
     assert read_for_s[joined] <= time.monotonic() - began_s
+
+
+@pytest.mark.parametrize("successors", [set(), {notifying._Host("s1", "new")}])
+async def test_a_host_that_has_left_is_asked_until_no_later_leader_would_be_given_its_digests(
+    reader, monkeypatch, successors
+):
+    """An undo may bring it back while no leader has a primary, and they would then follow newer ones."""
+    monkeypatch.setattr(notifying, "_pipeline", AsyncMock(return_value=Mock(digests={})))
+    monkeypatch.setattr(
+        notifying, "time", clock := Mock(**{"monotonic.return_value": 0, "time_ns.return_value": 0})
+    )
+    reader.switch.leader.fleet.fetch_digests.side_effect = forever
+    old = notifying._Host("s1", "old")
+    async with asyncio.TaskGroup() as tasks:
+        pump = notifying._DigestPump(reader.switch, Mock(), tasks)
+        await pump._wanted_digests()
+        pump._fetch_from({old})
+        clock.monotonic.return_value = reads._OLDEST_DIGEST_US / 1e6 + fleet._FETCH_WAIT_S
+        pump._fetch_from(successors)
+        is_asked = old in pump._fetches
+        clock.monotonic.return_value = LONGEST_ABSENCE_S
+        pump._fetch_from(successors)
+        is_asked_for_good = old in pump._fetches
+        stop(pump)
+    assert is_asked and not is_asked_for_good
 
 
 async def test_a_backlog_of_packet_ins_leaves_digests_a_bounded_room(reader, monkeypatch):
@@ -70,10 +105,24 @@ async def test_a_backlog_of_packet_ins_leaves_digests_a_bounded_room(reader, mon
 @pytest.mark.xfail(reason="A loan of packet-ins cannot be given back.", raises=AssertionError)
 async def test_the_packet_ins_that_a_term_holds_as_it_ends_are_not_written_off(reader, monkeypatch):
     monkeypatch.setattr(streams, "_pipeline_of", forever)
-    fleet = reader.switch.leader.fleet
-    fleet.fetch_packets_in.return_value = [(Origin(), b"frame")]
+    endpoint = reader.switch.leader.fleet
+    endpoint.fetch_packets_in.return_value = [(Origin(), b"frame")]
     fetching = asyncio.create_task(streams._fetch_once(reader.switch, "rack"))
     await take_turns()
     fetching.cancel()
     await take_turns()
-    assert not any(any(call.args[1].values()) for call in fleet.settle_packets_in.call_args_list)
+    assert not any(any(call.args[1].values()) for call in endpoint.settle_packets_in.call_args_list)
+
+
+async def test_a_read_whose_caller_takes_nothing_ends_and_so_gives_up_its_turn(monkeypatch):
+    async def many_rows(*_):
+        for _ in range(2):
+            yield p4r.Entity(table_entry={"metadata": bytes(1 << 20)})
+
+    monkeypatch.setattr(calls, "ANSWER_TIMEOUT_S", 0, raising=False)
+    monkeypatch.setattr(batches, "kind_of", lambda _: (Mock(read=many_rows), None))
+    call = Mock(send_message=AsyncMock(side_effect=forever))
+    reading = asyncio.create_task(batches._send_entities(Mock(pace=Pace()), [None, None], call))
+    await take_turns()
+    assert not reading.cancel()
+    assert (reading.exception().status, call.send_message.call_count) == (Status.DEADLINE_EXCEEDED, 1)

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -110,10 +110,13 @@ class DigestLists:
     """Gathers one digest's messages into lists, and holds back those that the controller is already told of.
 
     A message is held back from when it comes until its list is acknowledged, or has waited too long for that.
+    A deployment's digests share one room for those, and one for what is gathered. It has `sharers` of them.
     """
 
     def __init__(self, list_ids: Iterator[int], layout: str = "") -> None:
         self._list_ids, self.layout = list_ids, layout
+        self.sharers = 1
+        self._weight = 1  # of each message, since all are of one size
         self._gathered: dict[Values, float] = {}  # with when each came
         self._sent: dict[int, tuple[float, list[Values]]] = {}  # by list id, with when each was sent
         self._held_back: set[Values] = set()
@@ -123,6 +126,7 @@ class DigestLists:
         return bool(self._gathered)
 
     def add(self, values: Values, config: p4.DigestConfig, now_s: float) -> None:
+        self._weight = weight_of(values)
         self._expire(config, now_s)
         if values not in self._held_back:
             self._gathered.setdefault(values, now_s)
@@ -138,7 +142,7 @@ class DigestLists:
 
     def due_s(self, config: p4.DigestConfig) -> float:
         """Say when the next list is to be sent, unless more messages fill it sooner."""
-        if len(self._gathered) >= _list_size(config):
+        if len(self._gathered) >= _list_size(config) or self._fills_its_share(self._gathered):
             return -math.inf
         return next(iter(self._gathered.values()), math.inf) + config.max_timeout_ns * _NANOSECOND_S
 
@@ -157,11 +161,14 @@ class DigestLists:
 
     def _expire(self, config: p4.DigestConfig, now_s: float) -> None:
         while self._sent:
-            list_id, (sent_s, messages) = next(iter(self._sent.items()))
+            list_id, (sent_s, _) = next(iter(self._sent.items()))
             is_late = now_s >= sent_s + config.ack_timeout_ns * _NANOSECOND_S
-            if not is_late and len(self._held_back) * weight_of(messages[0]) < _MOST_UNACKNOWLEDGED:
+            if not is_late and not self._fills_its_share(self._held_back):
                 return
             self.acknowledge(list_id)
+
+    def _fills_its_share(self, messages: Collection[Values]) -> bool:
+        return len(messages) * self._weight * self.sharers >= _MOST_UNACKNOWLEDGED
 
 
 def _list_size(config: p4.DigestConfig) -> int:

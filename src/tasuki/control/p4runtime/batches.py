@@ -453,13 +453,15 @@ async def _send_entities(reader: Reader, entities: framing.Parts[p4r.Entity], ca
                 response.entities.append(entity)
                 size_bytes += entity.ByteSize()
                 if size_bytes > _RESPONSE_BYTES:
-                    await calls.send(call, response)
+                    await calls.send_answer(call, response)
                     response, size_bytes = p4r.ReadResponse(), 0
                 await reader.pace.step()
             outcomes.append(None)
+        except calls.UnreadError:
+            raise
         except GRPCError as error:
             outcomes.append(error.with_traceback(None))
         await reader.pace.step()
-    await calls.send(call, response)
+    await calls.send_answer(call, response)
     if any(outcomes):
         raise calls.batch_error(outcomes)

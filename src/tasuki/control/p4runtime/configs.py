@@ -209,4 +209,6 @@ async def get_pipeline(switch: Switch, call: Call) -> None:
         reading = partial(program_in, switch.found.name, body)
         shown.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
     encoded = p4info + shown.SerializeToString()
-    await calls.send(call, framing.as_field(p4r.GetForwardingPipelineConfigResponse, "config", encoded))
+    await calls.send_answer(
+        call, framing.as_field(p4r.GetForwardingPipelineConfigResponse, "config", encoded)
+    )

@@ -40,8 +40,9 @@ _KEYS_OF_A_USUAL_ROW = 4
 _SCAN_PAUSE_S = 5e-6
 """After a sweep, for each row that it passed over. So a large table is swept less often."""
 _LOOK_AGAIN_S = 0.1
-_LINGER_S = 2.0
-"""For how long a host is still asked for its last digests, once it has left the routes."""
+_LINGER_S = 4.0
+"""For how long a host is still asked for its last digests, once it has left the routes, beside the time that
+they are gathered. A later leader is given those of the 3 s before the last question, so this is longer."""
 _REMEMBERED_HOSTS = 4096
 _PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 
@@ -114,7 +115,7 @@ class _DigestPump:
         self._fetched: dict[tuple[str | None, str], list[Values]] = {}  # by the digest's table and layout
         self._layouts: dict[str, dict[str | None, str]] = {}  # by segment, and then by table
         self._has_fetched = asyncio.Event()
-        self._next_fetch_s = 0.0
+        self._next_fetch_s = self._longest_gathering_s = 0.0
 
     async def run(self) -> None:
         while True:
@@ -126,6 +127,8 @@ class _DigestPump:
             hosts = _hosts_of(self._switch, {digest.table for digest in digests}) if digests else set()
             self._fetch_from({host for host in hosts if host.segment in self._layouts})
             fetched, self._fetched = self._fetched, {}
+            for gone in self._lists.keys() - {digest.id for digest in digests} if digests else ():
+                del self._lists[gone]
             for digest in digests:
                 with contextlib.suppress(*_PASSING_ERRORS):
                     wake_s = min(
@@ -172,6 +175,9 @@ class _DigestPump:
         if config is None:
             self._lists.pop(digest.id, None)
             return math.inf
+        gathering_s = min(config.max_timeout_ns / 1e9, LONGEST_ABSENCE_S)
+        self._longest_gathering_s = max(self._longest_gathering_s, gathering_s)
+        lists.sharers = len(self._lists)
         now_s, responses, pace = time.monotonic(), [], Pace()
         for values in fetched:
             lists.add(values, config, now_s)
@@ -188,7 +194,7 @@ class _DigestPump:
         now_s = time.monotonic()
         self._wanted_s.update(dict.fromkeys(hosts, now_s))
         for host in self._fetches.keys() - hosts:
-            if not hosts or now_s > self._wanted_s[host] + _LINGER_S:
+            if not self._receivers or now_s > self._wanted_s[host] + _LINGER_S + self._longest_gathering_s:
                 self._fetches.pop(host).cancel()
                 del self._wanted_s[host]
         for host in hosts - self._fetches.keys():

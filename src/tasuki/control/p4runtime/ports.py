@@ -23,7 +23,7 @@ async def get(switch: Switch, call: Call) -> None:
     request = calls.parse(gnmi.GetRequest, await calls.receive_request(call))
     wanted = _wanted(request.prefix, request.path)
     del request  # Its caller may be slow to take the answer.
-    await calls.send(call, gnmi.GetResponse(notification=[_leaves(_ports(switch), wanted)]))
+    await calls.send_answer(call, gnmi.GetResponse(notification=[_leaves(_ports(switch), wanted)]))
 
 
 async def subscribe(switch: Switch, call: Call) -> None:

@@ -37,7 +37,7 @@ LARGEST_MESSAGE_BYTES = 64 << 20
 """Of a batch or a pipeline. Parsed, a message can take thirty times its size, so all others are smaller."""
 LARGEST_QUESTION_BYTES = 1 << 20
 LARGEST_IN_A_STREAM_BYTES = 128 << 10
-REQUEST_TIMEOUT_S = 60.0
+REQUEST_TIMEOUT_S = ANSWER_TIMEOUT_S = 60.0
 LARGEST_TRAILERS_BYTES = 16 << 20
 """Room for the status of each update in the largest batch."""
 
@@ -71,6 +71,10 @@ MOST_EXPLAINED_ERRORS = 10
 
 Call = Stream[bytes, bytes]
 Parsed = TypeVar("Parsed", bound=Message)
+
+
+class UnreadError(GRPCError):
+    """The caller has stopped reading, perhaps in the middle of a message. So no other may follow."""
 
 
 class PlainBytes(CodecBase):
@@ -195,6 +199,16 @@ async def send(call: Call, message: bytes | Message) -> None:
         await call.send_message(message if isinstance(message, bytes) else message.SerializeToString())
     except RuntimeError:  # uvloop's word for a connection that has just closed. grpclib cancels the call.
         await asyncio.sleep(0)
+
+
+async def send_answer(call: Call, message: bytes | Message) -> None:
+    """Send to a call that holds one of its tenant's turns, which a caller who stops reading must not keep."""
+    try:
+        async with asyncio.timeout(ANSWER_TIMEOUT_S):
+            await send(call, message)
+    except TimeoutError:
+        late = f"Each message of an answer must be taken within {ANSWER_TIMEOUT_S:.0f} s."
+        raise UnreadError(Status.DEADLINE_EXCEEDED, late) from None
 
 
 def shortened(message: str | None) -> str:

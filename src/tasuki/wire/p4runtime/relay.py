@@ -235,6 +235,7 @@ class Relay:
     ) -> None:
         request, has_begun = await calls.receive_request(call), False
         subscription = Subscription(request) if method is calls.WATCH_PORTS else None
+        send = calls.send if subscription else calls.send_answer
 
         async def attempt() -> None:
             nonlocal has_begun
@@ -249,9 +250,9 @@ class Relay:
                         if method.cardinality.server_streaming:
                             has_begun = True
                             for message in subscription.news_in(last) if subscription else [last]:
-                                await calls.send(call, message)
+                                await send(call, message)
             if last is not None and not method.cardinality.server_streaming:
-                await calls.send(call, last)
+                await send(call, last)
 
         # To repeat half a read would give some entries twice.
         await _patiently(

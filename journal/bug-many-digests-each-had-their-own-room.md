@@ -1,0 +1,11 @@
+# Each of many digests had a room of its own in the leader
+
+**Seen.** By reading, by a tester of tenants' isolation. A controller that acknowledges nothing could make the leader keep 65,536 messages for each digest that its program has, or once had.
+
+**Cause.** That limit was for each digest, and a digest that an edit had removed kept its messages.
+
+**Fix.** A deployment's digests share the limit, for what is unacknowledged and for what is being gathered. Those that the version which serves lacks are forgotten.
+
+**Test.** `test_many_digests_hold_no_more_between_them_than_one` in `tests/p4runtime/test_notifying.py`.
+
+**Cost.** With many digests, an unacknowledged message may be sent again sooner, and a list before it is full.
