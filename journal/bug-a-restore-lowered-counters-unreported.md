@@ -1,7 +1,8 @@
 # A restore lowered a program's counters, and did not say so
 
 **Seen.** After a restore a counter had the backup's counts and some of the later ones, and `counter_losses` could even fall. A tester of
-the fixes for restores left it as a lead.
+the fixes for restores left it as a lead, and one of
+the operator's tools showed it.
 
 **Cause.** The counts of copies that had come and gone since the backup were only in the replaced store.
 

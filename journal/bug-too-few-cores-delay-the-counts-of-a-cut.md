@@ -3,7 +3,8 @@
 **Seen.** Drops were counted over 5 s after their packets were sent, though the status said so. Counts were withheld for 9 s, and flows waited
 8 s after a healing.
 
-**Cause.** A buffered packet is dropped only once new routes have shown that it has no path, and on busy cores those take seconds.
+**Cause.** A buffered packet is dropped only once new routes have shown that it has no path, and on busy cores those take seconds. The longest
+delays had [another cause](bug-a-full-machine-found-cuts-late.md), which is mended.
 
 **Fix.** Only [so that the status says so](bug-late-counts-passed-for-fresh.md). To drop them after 5 s, whatever the routes, would lose packets that have a path.
 

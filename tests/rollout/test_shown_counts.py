@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tasuki.control.views import PacketCounts, drops
+from tasuki.forwarding import NodeMachine
 from tasuki.rollout import RouteBatch, has_overdue_drops, stale_counts_s
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links, send_across
@@ -133,6 +134,23 @@ def test_drops_that_wait_for_slow_routes_are_never_missing_from_counts_that_pass
         cluster.tick(lambda: None)
     assert waits * cluster.tick_s < 5
     idle(cluster, 1)
+    assert stale_counts_s(cluster.situation, "a") is None
+
+
+def test_nor_are_those_that_wait_for_the_probes_of_a_cut(monkeypatch):
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    idle(cluster, 1)
+    cut_between_pods(cluster)
+    began_s = cluster.now_s
+    monkeypatch.setattr(NodeMachine, "probed", lambda _: {})
+    cluster.after(12, monkeypatch.undo)
+    send_across(cluster, 20)
+    while shown(cluster)["no_path"] < 20:
+        assert cluster.now_s < began_s + 20
+        assert cluster.now_s < began_s + 5 or stale_counts_s(cluster.situation, "a")
+        cluster.tick(lambda: None)
+    idle(cluster, 3)
     assert stale_counts_s(cluster.situation, "a") is None
 
 

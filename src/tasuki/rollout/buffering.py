@@ -17,6 +17,7 @@ import dataclasses
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import permutations
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -30,7 +31,7 @@ from tasuki.rollout import custody
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Backlog, Situation, Sweep
-from tasuki.rollout.state import Generation, Release, Stage, Wait
+from tasuki.rollout.state import Generation, Release, Stage, Wait, link_ends
 from tasuki.rollout.totals import owner_of
 
 
@@ -84,9 +85,22 @@ def buffers_begun_packets(situation: Situation, generations: Iterable[Generation
 
 
 def is_undecided(situation: Situation, generation: Generation) -> bool:
-    """Say whether packets are buffered of which only new routes can show whether they have a path."""
+    """Say whether packets are buffered of which only new routes or probes can show that they have a path."""
     groups = (group for group in _buffering(situation, generation) if situation.up(group.node))
-    return any(_wait_at(generation, group) is None for group in groups)
+    waits = [_wait_at(generation, group) for group in groups]
+    if any(wait in generation.waits for wait in waits) and _unanswered(situation) - situation.dead_links():
+        return True
+    return None in waits
+
+
+def _unanswered(situation: Situation) -> frozenset[frozenset[str]]:
+    """Return the links in hold-down over which no probe has been answered."""
+    links, reports = map(link_ends, situation.state.hold_downs), situation.observed.reports
+    return frozenset(
+        link
+        for link in links
+        if not any(situation.up(end) and reports[end].probed.get(other) for end, other in permutations(link))
+    )
 
 
 def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
@@ -364,6 +378,14 @@ def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Grou
     return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
 
 
+def _is_in_doubt(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether a group has no wait, or one that needs a link which may yet prove to be dead."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if release and wait and wait in generation.waits and (unanswered := _unanswered(situation)):
+        return not _Outlook(situation, release, generation.routing).has_route_without(wait, unanswered)
+    return wait is None
+
+
 def awaited_switches(situation: Situation) -> frozenset[str]:
     """Return the silent switches, if packets may be waiting for any. Their neighbours are to probe them."""
     is_any_waiting = any(generation.silent_waits for generation in situation.state.generations.values())
@@ -437,6 +459,9 @@ class _Outlook:
         if wait.node in self._outage.draining:
             return self._has_route(wait, self._returning - self._outage.draining, self._dead_links)
         return self._has_route(wait, self._returning, self._dead_links)
+
+    def has_route_without(self, wait: Wait, links: frozenset[frozenset[str]]) -> bool:
+        return self._has_route(wait, self._returning, links)
 
     def has_route_if_they_wake(self, wait: Wait, switches: frozenset[str]) -> bool:
         return self._has_route(wait, self._returning | switches, self._dead_links)
@@ -564,7 +589,7 @@ def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], floa
                 doubtful.add(place)
             else:
                 every_s = math.inf if state.pending(generation.deployment) else policy.sweep_every_s
-                if _wait_at(generation, group) is None:
+                if place not in doubtful and _is_in_doubt(situation, generation, group):
                     doubtful.add(place)
             intervals_s[place] = max(intervals_s[place], every_s)
     return intervals_s, doubtful

@@ -245,13 +245,16 @@ async def test_a_tap_shows_the_tag_and_the_packet_both_ways(start_rig):
     assert not rig.counts(NO_DEPLOYMENT)
 
 
-async def test_a_dial_that_no_kernel_answers_gets_no_longer_than_a_probe(start_rig, monkeypatch):
+@pytest.mark.parametrize(("full", "fences"), [(False, [1, 3]), (True, [2, 12])])
+async def test_a_dial_that_no_kernel_answers_gets_no_longer_than_a_probe(
+    start_rig, monkeypatch, full, fences
+):
     """A listener whose backlog is full loses every SYN, as a cut does. One that takes it may just be slow."""
-    monkeypatch.setattr(MachineLoad, "is_full", lambda *_: False)
+    monkeypatch.setattr(MachineLoad, "is_full", lambda *_: full)
     rig = await start_rig(elsewhere={"b", "d"}, one_machine=False)
     cut, slow = ((each.host, each.port) for each in (rig.directory.nodes[name].link for name in "bd"))
     with socket.create_server(cut, backlog=0), socket.create_connection(cut), socket.create_server(slow):
         rig.nodes["a"].install(stateless(1)["a"])
         links = rig.nodes["a"]._links
         await until(lambda: {"b", "d"} <= links._dials.keys())
-        await until(lambda: [links._dead_interval(links.by_neighbour[name]) for name in "bd"] == [1, 3])
+        await until(lambda: [links._dead_interval(links.by_neighbour[name]) for name in "bd"] == fences)

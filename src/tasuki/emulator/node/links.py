@@ -34,6 +34,8 @@ _CHECKS_PER_FENCE = 6
 _FENCES_PER_DIAL = 3
 # With no word of it, a silent neighbour of a full machine most likely waits for a core too.
 _FENCES_WHEN_FULL = 4
+# A full machine may lose a SYN, which is sent again after 1 s.
+_FENCES_FOR_A_SECOND_SYN = 2
 # Its own machine says that it only waits for a core. Or else it spins, so even this dead interval must end.
 _FENCES_WHEN_WORKING = 60
 MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may dial at once.
@@ -222,8 +224,9 @@ class Links:
             return _FENCES_WHEN_WORKING
         full = process_state is ProcessState.UNKNOWN and self._load.is_full(time.monotonic())
         # A kernel accepts a connection with no turn of its process, so that takes no longer than a probe.
-        is_one_step = link.session or (link.neighbour in self._unconnected and not full)
-        return (_FENCES_WHEN_FULL if full else 1) * (1 if is_one_step else _FENCES_PER_DIAL)
+        if not link.session and link.neighbour in self._unconnected:
+            return _FENCES_FOR_A_SECOND_SYN if full else 1
+        return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
 
     # Opening sessions
 
