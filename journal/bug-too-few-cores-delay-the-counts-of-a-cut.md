@@ -11,3 +11,6 @@ delays had [another cause](bug-a-full-machine-found-cuts-late.md), which is mend
 **Test.** None. It takes a whole cluster on full cores.
 
 **Found by.** The promise check.
+
+**Since.** With twelve busy loops on a cluster's two cores, 6 of 33 readings were still over 5 s behind, and 3 of those did not say so. To date the
+counts by the last sweep changed nothing that the simulator could show, and was left out.
