@@ -392,6 +392,7 @@ Some of these name a part that is still open.
 - [An edit after `VERIFY_AND_SAVE` lost a counter's write, and brought cleared counts back](bug-an-edit-after-a-save-lost-a-counters-write.md)
 - [An edit and a quick undo sent acknowledged digests again](bug-an-undo-sent-old-digests-again.md)
 - [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
+- [An edit of entries lost 24 races with nobody](bug-new-entries-lost-a-race-with-nobody.md)
 - [An edit of entries waited 30 s for a spare copy](bug-an-edit-of-entries-waited-for-a-spare.md)
 - [An edit of the controller's headers mangled packet-ins and packet-outs](bug-an-edit-mangled-packet-ins.md)
 - [An edit slipped through a pause, and erased a register](bug-an-edit-slipped-through-a-pause.md)

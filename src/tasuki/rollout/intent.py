@@ -175,7 +175,11 @@ def _retarget(
         state.releases[target.serial] = replace(target, version=version, build=build)
         return ()
     release = Release(state.next_serial(), version, build, placement, situation.now_s)
-    if reasons := _faults(situation, deployment, release, after=state.release(deployment.serving)):
+    reasons = _faults(situation, deployment, release, after=state.release(deployment.serving))
+    if target and target.placed == release.placed:
+        # It takes over the target's links and entries, even if others' repairs have crowded in there since.
+        reasons = tuple(each for each in reasons if each.code not in ("link_capacity", "route_entries"))
+    if reasons:
         return reasons
     state.releases[release.serial] = release
     situation.update_deployment(deployment, target=release.serial, interim=None)
