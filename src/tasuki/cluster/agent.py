@@ -29,6 +29,7 @@ from tasuki.wire.directory import Address
 _IDLE_S, _BUSY_S = 1.0, 0.1
 _ANSWER_WITHIN_S = 3.0
 _LISTENS_WITHIN_S = 30.0
+_SURVIVES_FOR_S = 0.5
 _BY_A_PLANNED_STOP = (
     "If there is none, make a planned stop: run the old version's `tasuki cluster stop`, end `tasuki up` on "
     "every machine, and start this version on the same state folders."
@@ -101,6 +102,7 @@ class Agent:
         self._new_client = new_client
         self._take_port = take_port
         self._edition = 0
+        self._starting: set[str] = set()
         self._chosen: dict[int, dict[str, str]] = {}
 
     async def run(self, *, is_checked: bool) -> None:
@@ -162,9 +164,22 @@ class Agent:
             self.has_reported.set()
             return
         started = await self._supervisor.adopt(partial(_with_fabric, fabric=fabric, homes=orders.homes))
-        for name in started:
-            await _until_listening(self._supervisor.blueprint.address(name, "p4runtime"))
-        self._edition = orders.edition
+        self._starting = self._supervisor.blueprint.processes.keys() & {*self._starting, *started}
+        if self._starting and not await self._have_all_started():
+            log.warning("an added node does not start, so the change of the fabric waits")
+            self.has_reported.set()
+            return
+        self._starting, self._edition = set(), orders.edition
+
+    async def _have_all_started(self) -> bool:
+        """Another process may listen at a node's port. The node then ends as soon as it tries to."""
+        supervisor = self._supervisor
+        boots = {name: supervisor.boot_of(name) for name in self._starting}
+        for name, boot in boots.items():
+            if not (boot and await _until_listening(supervisor.blueprint.address(name, "p4runtime"))):
+                return False
+        await asyncio.sleep(_SURVIVES_FOR_S)
+        return all(supervisor.boot_of(name) == boot for name, boot in boots.items())
 
     def _choose_addresses(self, role: Role) -> dict[str, str]:
         blueprint = self._supervisor.blueprint
@@ -222,12 +237,13 @@ def _with_fabric(blueprint: Blueprint, fabric: Fabric, homes: Mapping[str, api.H
     )
 
 
-async def _until_listening(address: Address) -> None:
+async def _until_listening(address: Address) -> bool:
     with suppress(TimeoutError):
         async with asyncio.timeout(_LISTENS_WITHIN_S):
             while True:
                 with suppress(OSError):
                     _, connection = await asyncio.open_connection(address.host, address.port)
                     connection.close()
-                    return
+                    return True
                 await asyncio.sleep(_BUSY_S)
+    return False

@@ -95,10 +95,12 @@ def rehearse_taking_over(state: StateFolder) -> None:
 
 
 def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:
-    """Give a machine's added nodes the free ports that follow those which it has."""
+    """Give a machine's added nodes free ports after those which it has. Machines of one host take turns."""
     host = blueprint.machines[machine].host
     last = max(port for process in blueprint.processes.values() for port in process.ports.values())
-    return partial(take_first, (port for port in range(last + 1, 1 << 16) if is_free(port, host)))
+    sharing = sorted(name for name, each in blueprint.machines.items() if each.host == host)
+    own = range(sharing.index(machine), 1 << 16, len(sharing))
+    return partial(take_first, (port for port in own if port > last and is_free(port, host)))
 
 
 def _with_store_tls(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
