@@ -65,7 +65,8 @@ def wire_format(program: p4.Program) -> WireFormat:
     order = _emitted(precedence, rounds)
     homes = {name: name for name in order if name in program.headers}
     for state, names in first_rounds.items():
-        copies = (step for step in states[state].steps if isinstance(step, p4.CopyHeader))
+        # The first extraction counts, since a frame may end before a second.
+        copies = (step for step in reversed(states[state].steps) if isinstance(step, p4.CopyHeader))
         homes |= {copy.target: copy.source for copy in copies if copy.target in names - edited}
     parser, looping = p4.Parser(parser.start, states), frozenset[str]().union(*loops)
     return WireFormat(parser, headers, order, tuple(logs), extracted, edited, homes, looping)
