@@ -131,7 +131,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [An only orchestrator makes no edit while its temporary folder is full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
 - [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
-- [Counts were once repeated after a standby's machine had been frozen](bug-a-frozen-standby-once-repeated-counts.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bug-demand-was-lost-at-full-size.md)
 - [Excess that fills a later link to the standby delays packets within demand](bug-excess-fills-a-later-link-to-the-standby.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
@@ -335,6 +334,7 @@ Some of these name a part that is still open.
 - [A standby that had been away stood in with old cells](bug-a-stale-standby-stood-in.md)
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
 - [A standby that took over just as new routes were laid lost its writes](bug-a-standby-took-over-beside-a-flip.md)
+- [A standby that woke from a freeze repeated its owner's counts](bug-a-frozen-standby-once-repeated-counts.md)
 - [A step of the schedule lacked some detours](bug-a-step-lacked-some-detours.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)

@@ -257,6 +257,82 @@ def test_an_owner_that_has_stood_still_runs_its_backlog_only_after_a_new_receipt
     assert scene.counts("tenant") == {"entered": 21, "delivered": 21}
 
 
+def write_while_the_standbys_side_is_frozen(scene):
+    """That side is `west`, `a` and `d`. The owner counts one for flow 0."""
+    scene.paused |= {"west", "a", "d"}
+    for awake, frozen in ("ba", "bd", "ca", "cd", ("c", "west"), ("east", "d")):
+        scene.nodes[awake].end_session(frozen)
+        scene.pump(awake)
+    scene.run()
+    scene.nodes["b"].cells(COUNT.id).increment(0)
+    scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+    scene.pump("b")
+    scene.run()
+    scene.paused.clear()
+    scene.nodes["d"].note_standstill()
+
+
+def counts_of_the_backlog(scene, unnoticed=None):
+    """The side wakes, and sends three packets of flow 0 before any link is back."""
+    for frozen, awake in ("ab", "ac", "db", "dc", ("west", "c"), ("d", "east")):
+        if frozen + awake != unnoticed:
+            scene.nodes[frozen].end_session(awake)
+    for number in range(3):
+        scene.send("west", VNI, frame(0, number))
+    for link in (("west", "a"), ("a", "d")):
+        while link in scene.queues:
+            scene.step(*link)
+    settle_unheard(scene, "ab", "ac", "db", "dc")
+    scene.cut("d", "c")
+    for _ in range(4):
+        retry(scene)
+    return [packet.steps[0].counts["count"] for _, packet in scene.delivered]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_that_wakes_with_a_backlog_waits_to_hear_whether_its_owner_went_on(seed):
+    """Both routes cross one switch, so where they have broken says nothing."""
+    scene = Scene(stateful(1, "b", between="c"), seed)
+    write_while_the_standbys_side_is_frozen(scene)
+    assert counts_of_the_backlog(scene) == [2, 3, 4]
+
+
+def test_a_standby_that_has_stood_still_stands_in_for_a_dead_owner_after_that_wait():
+    scene = Scene(stateful(1, "b", between="c"))
+    send(scene, 10)
+    scene.nodes["d"].note_standstill()
+    scene.kill("b")
+    send(scene, 10)
+    while scene.nodes["d"].needs_tick:
+        scene.tick_all()
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_break_of_the_witnesss_route_that_has_healed_is_no_sign_of_a_dead_owner(seed):
+    """The standby notices the loss of its own link to the witness's relay last."""
+    scene = Scene(stateful(1, "b"), seed)
+    scene.cut("b", "c")
+    for _ in range(3):
+        retry(scene)
+    write_while_the_standbys_side_is_frozen(scene)
+    assert counts_of_the_backlog(scene, unnoticed="dc") == [2, 3, 4]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_stands_in_for_a_dead_owner_after_such_a_break(seed):
+    scene = Scene(stateful(1, "b"), seed)
+    scene.cut("b", "c")
+    for _ in range(3):
+        retry(scene)
+    send(scene, 10)
+    scene.kill("b")
+    send(scene, 10)
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+
+
 def tick_with_a_slow_route(scene, in_flight, lag_ticks, link=("b", "d")):
     """What the owner sends to its standby arrives so many ticks later."""
     scene.tick("b")

@@ -31,6 +31,8 @@ ORDER_WAIT_TICKS = 40
 RESUME_WAIT_TICKS = 40
 # How many an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
+# How many a standby that has stood still allows for its links to return, and to bring an `Ahead`.
+WAKING_TICKS = 30
 
 
 class Closing:
@@ -48,6 +50,7 @@ class Closing:
         self.order_wait_ticks: dict[Vertex, int] = {}
         self.resume_wait_ticks: dict[Vertex, int] = {}
         self.firm_refusal_ticks: dict[Vertex, int] = {}
+        self.waking_ticks: dict[Vertex, int] = {}
         self.with_broken_streams: set[Generation] = set()
         self.stragglers = Stragglers(traffic)
         self.receipts = Receipts(traffic, registers)
@@ -115,6 +118,12 @@ class Closing:
             self.firm_refusal_ticks[vertex] = max(left - 1, 0)
             if left == 1:
                 self.examine([vertex])
+        for vertex, left in list(self.waking_ticks.items()):
+            self.waking_ticks[vertex] = left - 1
+            if left == 1:
+                del self.waking_ticks[vertex]
+                vertex.is_waking = False
+                self.examine(self._registers.sharing(vertex))
 
     def give_up_order(self) -> bool:
         """Has deliveries wait for older ones no longer. Says whether they have all been made."""
@@ -210,6 +219,13 @@ class Closing:
             if gate.has_begun and not gate.is_open and any(run.is_open for run in gate.runs):
                 self.export(self._registers.raise_stamps(gate.registers, generation))
                 self.receipts.doubt(gate)
+
+    def doubt_breaks(self, generation: Generation) -> None:
+        """Keeps a standby from taking its own silence for its owner's, where a break's place says nothing."""
+        for vertex in generation.vertices:
+            match vertex.entry.action:
+                case Import(hand_over=False, relays=None) if vertex.break_before is None:
+                    vertex.is_waking, self.waking_ticks[vertex] = True, WAKING_TICKS
 
     def review_gate(self, gate: Gate) -> None:
         if self.receipts.is_out_of_date(gate):

@@ -399,9 +399,10 @@ class NodeMachine:
             self._standbys.announce(generation)
 
     def note_standstill(self) -> None:
-        """The node has not run for so long that a standby may have taken over. Its backlog must wait."""
+        """The node has not run for so long that the other holder may have gone on. Its backlog must wait."""
         for generation in self._generations.values():
             self._closing.doubt_standbys(generation)
+            self._closing.doubt_breaks(generation)
 
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
@@ -521,6 +522,7 @@ class NodeMachine:
         return bool(
             self._closing.order_wait_ticks
             or self._closing.resume_wait_ticks
+            or self._closing.waking_ticks
             or self._closing.receipts.needs_tick
             or self._overtaking.needs_tick
             or self._dead_ends.needs_tick

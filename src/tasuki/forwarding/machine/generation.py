@@ -84,6 +84,7 @@ class Vertex:
     One that `gives_way` buffers them for a later generation, which runs them behind earlier ones.
     At both ends of a hand-over, `attempt` is the last repetition of it that is over. On a route of register
     writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
+    An `Import` `is_waking` while a break may be due to its own node's standstill.
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
     `run_s` was at its first turn since.
 
@@ -112,6 +113,7 @@ class Vertex:
         "hops_in_use",
         "index",
         "is_a_dead_end",
+        "is_waking",
         "lacks_cells",
         "left_to_a_resume",
         "received_from",
@@ -149,7 +151,7 @@ class Vertex:
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.break_before: int | None = None
         self.break_after: int | None = None
-        self.whole = self.was_broken = False
+        self.whole = self.was_broken = self.is_waking = False
         self.closed = False
         self.has_refused = self.has_softened = False
         # The VNI by which its packets came, if it is an `Ingress`, or resumes what one has buffered.
@@ -202,7 +204,7 @@ class Vertex:
             case Export(relays=relays) if self.break_after is not None:
                 return relays is None or self.break_after >= relays
             case Import(relays=relays) if self.break_before is not None:
-                return relays is None or self.break_before >= relays
+                return not self.is_waking if relays is None else self.break_before >= relays
         return False
 
     @property

@@ -11,6 +11,7 @@ Each attempt gets the cells once, however often it is asked for, so a slow link 
 A standby's stream has no final cells. Its owner's changes go on along the route once every link is back,
 and the standby takes each only if it has all before it. It never stops asking, and is answered with the
 owner's present stamps. If it is behind those it has missed something, and begins another attempt.
+A witness that carries no cells answers with no stamps, or the standby would go on believing in the break.
 """
 
 from collections.abc import Mapping
@@ -63,6 +64,8 @@ class HandOvers:
                     self._answer(vertex, repeat.attempt)
                 case Export(hand_over=False) if self._registers.is_exporting(vertex):
                     self._answer(vertex, repeat.attempt)
+                case Export(hand_over=False):
+                    self._send_stamps(vertex, Repeated(generation.number, 0, repeat.attempt, ()))
 
     def receive_cells(self, vertex: Vertex, writes: Writes) -> None:
         """Takes cells that have come to a closed entry of a route of register writes.
