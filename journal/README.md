@@ -523,6 +523,7 @@ Some of these name a part that is still open.
 - [The backup of a lost store replaced the good one](bug-empty-store-replaced-a-backup.md)
 - [The cache of detours made up an excuse](bug-the-cache-of-detours-made-up-an-excuse.md)
 - [The check of paths took an empty copy for a path](bug-the-paths-check-took-an-empty-copy-for-a-path.md)
+- [The counts of a switch that stayed dead were lost unreported](bug-a-dead-switchs-counts-were-lost-unreported.md)
 - [The counts of deleted rows grew until one read deposed the leader](bug-deleted-rows-counts-deposed-the-leader.md)
 - [The drain of a dead switch never ended if an edit needed it](bug-the-drain-of-a-dead-switch-never-ended.md)
 - [The end of a term denied the primary's write](bug-a-terms-end-denied-the-primarys-write.md)

@@ -7,7 +7,7 @@ import pytest
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.place import Network
 from tasuki.rollout import Deployment, Observed, Situation, State, Totals, accounts, counters
-from tests.rollout.scenario import small_clos
+from tests.rollout.scenario import Scenario, small_clos
 
 SEGMENT = "a:x"
 COPY = counters.CopyId("s", SEGMENT, "first", 7)
@@ -39,6 +39,23 @@ def test_a_crash_takes_only_what_was_counted_since_the_checkpoint_and_is_reporte
     situation = read(situation, 1000)
     assert after_a_restart(situation) == Totals(counters=hits(1000), counter_losses=1)
     assert [event.kind for event in situation.state.events.values()] == ["counts_lost"]
+
+
+def test_a_switch_that_stays_dead_is_reported_at_once_and_not_again_when_it_restarts():
+    world = Scenario()
+    world.deploy("a", "x")
+    segment = world.leader.state.target(world.deployment("a")).chain.segments[0].id
+    switch = next(name for name, node in world.leader.state.nodes.items() if segment in node.segments)
+    process = world.wiring.processes[switch]
+    report = process.report
+    process.report = lambda **options: (made := report(**options)) and replace(made, counting=(segment,))
+    process.stirred, process._last_report = True, ()
+    world.until(lambda: world.leader.state.tallies[switch].counting)
+    world.fail_node(switch, "kill", 20)
+    world.wait(10)
+    assert world.leader.state.totals["a"].counter_losses == 1
+    world.until(lambda: world.leader.state.tallies[switch].boot != process.boot)
+    assert world.leader.state.totals["a"].counter_losses == 1
 
 
 def test_a_copy_that_had_stopped_counting_loses_nothing(situation):

@@ -188,6 +188,20 @@ def retire_pipeline(state: State, switch: str, now_s: float) -> None:
     for segment in _segments(state, switch, tally):
         add_to_totals(state, owner_of(segment), counters=_stored(state, switch, segment))
     state.checkpoints.pop(switch, None)
+    if not tally.is_loss_booked:
+        _book_lost_copies(state, switch, tally, now_s)
+
+
+def book_deaths(situation: Situation) -> None:
+    """Book the copies that were counting on switches which have died. Those may never restart."""
+    state = situation.state
+    for switch in sorted(situation.observed.dead):
+        if (tally := state.tallies.get(switch)) and tally.counting and not tally.is_loss_booked:
+            _book_lost_copies(state, switch, tally, situation.now_s)
+            state.tallies[switch] = replace(tally, is_loss_booked=True)
+
+
+def _book_lost_copies(state: State, switch: str, tally: Tally, now_s: float) -> None:
     for deployment in sorted({owner_of(segment) for segment in tally.counting} & state.deployments.keys()):
         _book_loss(state, deployment, switch, f"The latest counts on {switch} may have been lost.", now_s)
 

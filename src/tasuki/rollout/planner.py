@@ -16,6 +16,7 @@ from tasuki.rollout import (
     accounts,
     buffering,
     clock,
+    counters,
     generations,
     links,
     losses,
@@ -107,6 +108,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
             situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
         )
     accounts.date_silences(situation, before)
+    counters.book_deaths(situation)
     losses.date_reports(situation, before, reporters)
     situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:

@@ -391,6 +391,8 @@ class Tally:
     left: tuple[int, ...] = ()
     """The generations of which it gave its final counts as it left, to be restarted."""
     counting: tuple[str, ...] = ()
+    is_loss_booked: bool = False
+    """Whether it is known to have died while it was counting, and that has been reported."""
     strays: Mapping[int, int] = field(default_factory=dict)
     """By VNI, what it kept for unopened ports when it was stopped or left. They are lost if it restarts."""
     former_users: Mapping[int, str] = field(default_factory=dict)
