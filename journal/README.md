@@ -446,6 +446,7 @@ Some of these name a part that is still open.
 - [Dead links were forgotten](bug-dead-links-were-forgotten.md)
 - [Demand was shed while another tenant's excess ran](bug-demand-was-shed-for-anothers-excess.md)
 - [Detours were neither rehearsed with route entries nor charged for them](bug-detours-lacked-route-entries.md)
+- [Digests and reads told of writes that were then lost, and a write that failed stood](bug-digests-told-of-writes-that-were-lost.md)
 - [Digests that were being gathered were lost at any bid](bug-gathered-digests-were-lost-at-a-bid.md)
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Digests were lost while a new leader was not yet ready to fetch them](bug-digests-aged-while-no-leader-fetched-them.md)

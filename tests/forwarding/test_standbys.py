@@ -183,6 +183,31 @@ def test_no_write_is_lost_before_an_owner_notices_a_cut(seed):
     assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
 
 
+@pytest.mark.parametrize("ending", ["heals", "goes on alone", "is replaced"])
+def test_no_digest_tells_of_a_write_that_can_still_be_lost(ending):
+    def told():
+        for name in "bd":
+            scene.nodes[name].withhold_digests()
+        return [digest["count"] for name in "bd" for digest in scene.digests[name].shown()]
+
+    scene = Scene(stateful(1, "b"))
+    scene.send("west", VNI, frame(0, 0))
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    settle_unheard(scene, "bd", "bc")
+    assert told() == [1]
+    if ending == "heals":
+        scene.cut("b", "d")
+        scene.cut("b", "c")
+    else:
+        fence(scene, "b" if ending == "is replaced" else "d")
+    scene.send("west", VNI, frame(0, 2))
+    scene.run()
+    for name in "bdb":
+        wake(scene, name)
+    assert told() == ([1, 2] if ending == "is replaced" else [1, 2, 3])
+
+
 def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_standby():
     scene = Scene(stateful(1, "b"))
     send_unheard(scene, 1, "bd")

@@ -141,6 +141,28 @@ def test_a_ring_gives_the_newest_digests_once_each_and_reading_takes_none_away()
     assert ring.newest_us() == 10_000 and len(ring.since(9996)) == len(ring.since(9996)) == 3
 
 
+@pytest.mark.parametrize("earlier", [1, 4094])
+def test_a_ring_shows_withheld_digests_only_once_they_are_let_out_and_then_as_new(earlier):
+    def make(addresses, *, withhold):
+        for address in addresses:
+            runner.process(1, frame(0x1000 + address), 5)
+        return ring.take_new(withhold=withhold)
+
+    def since(after_us):
+        return [int.from_bytes(ring.values_in(record)[0]) - 0x1000 for record in ring.since(after_us)]
+
+    program, entries = externs.load(EVERYTHING)
+    segment = Segment(program)
+    runner, ring = segment.bind(segment.load_bank(entries)), segment.digests[STRANGERS]
+    make([0] * earlier, withhold=False)
+    first, _, third = (make(each, withhold=True) for each in ([1, 2, 3], [4], [5]))
+    assert (since(0), ring.newest_us()) == ([0], 5)
+    ring.let_out(first)
+    assert (since(5), since(through_us := ring.newest_us())) == ([1, 2, 3], [])
+    ring.let_out(third)
+    assert since(through_us) == [5]
+
+
 @pytest.mark.parametrize("bits", [8, 16, 32, 64])
 @pytest.mark.parametrize("reflections", [(False, False), (False, True), (True, False), (True, True)])
 def test_the_engine_works_out_any_crc(bits, reflections):

@@ -70,11 +70,28 @@ class DictCells:
         self.values = ({} if replace else self.values) | (msgspec.msgpack.decode(data) if data else {})
 
 
+class ListedDigests:
+    def __init__(self):
+        self.made, self._withheld, self._sorted = [], set(), 0
+
+    def take_new(self, *, withhold):
+        new, self._sorted = range(self._sorted, len(self.made)), len(self.made)
+        self._withheld.update(new if withhold else ())
+        return new
+
+    def let_out(self, numbers):
+        self._withheld.difference_update(numbers)
+
+    def shown(self):
+        return [digest for number, digest in enumerate(self.made) if number not in self._withheld]
+
+
 class SigningSegment:
     """Counts each flow in each of its registers. The last segment sends a packet to its `out_port`."""
 
-    def __init__(self, binding, cells, *, last):
+    def __init__(self, binding, cells, *, last, digests=None):
         self._binding, self._cells, self._last = binding, cells, last
+        self._digests = digests or ListedDigests()
 
     waiting_copies = 0
     reads_queues = False
@@ -85,6 +102,7 @@ class SigningSegment:
     def process(self, _port, data):
         packet = read_frame(data)
         counts = {name: cells.increment(packet.flow) for name, cells in self._cells.items()}
+        self._digests.made.append(counts)
         steps = [*packet.steps, Step(self._binding.segment, self._binding.bank, counts)]
         return packet.out_port if self._last else 0, data[: _HEADER.size] + _encode(steps), 0
 
@@ -102,6 +120,7 @@ class Network:
         self.queues = {}
         self.delivered = []
         self.changed = {}
+        self.digests = {}
         self.paused = set()
         self.down = set()
         self._last_segments = set()
@@ -223,7 +242,11 @@ class Network:
             self.pump(notice.neighbour)
 
     def _boot(self, name):
-        def segments(binding, cells):
-            return SigningSegment(binding, cells, last=binding in self._last_segments)
+        digests = self.digests[name] = ListedDigests()
 
-        return NodeMachine(name, self.fabric, segments=segments, new_cells=DictCells)
+        def segments(binding, cells):
+            return SigningSegment(binding, cells, last=binding in self._last_segments, digests=digests)
+
+        return NodeMachine(
+            name, self.fabric, segments=segments, new_cells=DictCells, digests=lambda _: [digests]
+        )

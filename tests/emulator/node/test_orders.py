@@ -1,5 +1,7 @@
 """A controller's write of a register is made once, whichever switch owns the register when it is repeated."""
 
+import asyncio
+
 import pytest
 
 from tasuki.forwarding import Phase
@@ -41,3 +43,26 @@ async def test_a_name_may_be_used_again_once_the_leader_has_forgotten_it(start_r
     rig = await written_and_counted(start_rig, 5)
     await write(rig.nodes["b"], 1, 5, at_s=ORDERS_LAST_S)
     assert rig.nodes["b"].cells(COUNT.id)[0] == 5
+
+
+async def test_a_write_waits_unmade_while_the_standby_has_yet_to_get_the_cells(start_rig):
+    rig = await start_rig()
+    owner = rig.nodes["b"]
+    rig.install(stateful(1, "b", deliver_to=rig.deliver_to))
+    await rig.reach(1, Phase.READY)
+    owner.commit("tenant", (1,))
+    with rig.stopped("d"):
+        writing = asyncio.create_task(write(owner, 1, 5))
+        await asyncio.sleep(0)
+        assert (writing.done(), owner.cells(COUNT.id)[0]) == (False, 0)
+    await writing
+    assert rig.nodes["d"].cells(COUNT.id)[0] == 5
+
+
+async def test_a_read_shows_no_write_before_the_standby_has_it(start_rig):
+    rig = await written_and_counted(start_rig, 5)
+    owner, standby = rig.nodes["b"], rig.nodes["d"]
+    with owner.exclusive():
+        owner.cells(COUNT.id).preset({0: b"\7"})
+        owner._machine.note_order(COUNT.id, 1, ("another", 0.0))
+    assert await owner.use_cells(COUNT.id, 1, lambda cells: cells[0]) == standby.cells(COUNT.id)[0] == 7

@@ -554,4 +554,4 @@ async def _ask_owner(
             with contextlib.suppress(ConflictError, UnavailableError):
                 return await ask(owner, current.number)
         await asyncio.sleep(_RETRY_AFTER_S)
-    raise UnavailableError(f"Register {register.name!r} has no owner at present.")
+    raise UnavailableError(f"Register {register.name!r} has no owner at present, or its standby lags.")

@@ -57,7 +57,7 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.CountersQuery() | externs.OfferOrder() | externs.ForgetOrder():
             return await _counters(device, query)
         case externs.RegisterQuery() | externs.OwnerQuery():
-            return externs.pack(_next_page(device, query))
+            return externs.pack(await _next_page(device, query))
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
         case externs.DigestQuery():
@@ -117,18 +117,21 @@ async def _counters(
                 return b""
 
 
-def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:
+async def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:
     """Packets stand still only while the page is copied."""
-    with contextlib.ExitStack() as turn:
-        turn.enter_context(device.node.exclusive())
-        if isinstance(query, externs.OwnerQuery):
-            cells = turn.enter_context(device.node.owned_cells(query.register_id, query.generation))
-            span = cells.next_written(query.start, query.stop)
-        elif held := device.node.cells(query.register_id):
-            cells, span = held, held.next_written(query.start, held.size)
-        else:
-            raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
-        marks, values = cells.copy_of(span)
+
+    def copy(cells: Cells) -> tuple[Cells, range, tuple[bytes, bytes]]:
+        stop = query.stop if isinstance(query, externs.OwnerQuery) else cells.size
+        span = cells.next_written(query.start, stop)
+        return cells, span, cells.copy_of(span)
+
+    if isinstance(query, externs.OwnerQuery):
+        cells, span, (marks, values) = await device.node.use_cells(query.register_id, query.generation, copy)
+    else:
+        with device.node.exclusive():
+            if not (held := device.node.cells(query.register_id)):
+                raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
+            cells, span, (marks, values) = copy(held)
     page = cells.page_of(span.start, marks, values) if span else None
     return externs.NextPage(page, device.node.stamp(query.register_id), time.monotonic_ns() // 1000)
 
@@ -157,9 +160,9 @@ async def _digests(device: Device, query: externs.DigestQuery) -> externs.Digest
         if time.monotonic() >= deadline_s:
             return externs.Digests({}, max(asked_us, oldest_us))
         await asyncio.sleep(_DIGEST_POLL_S)
-    with device.node.exclusive():
+    with device.node.reading_digests():
         records = {name: ring.since(after_us[name]) for name, ring in rings.items()}
-        through_us = max(ring.newest_us() for ring in rings.values())
+        through_us = max(asked_us, oldest_us, *(ring.newest_us() for ring in rings.values()))
     by_table = {name: [rings[name].values_in(record) for record in each] for name, each in records.items()}
     return externs.Digests(by_table, through_us)
 

@@ -66,6 +66,7 @@ class Device:
             fabric,
             directory,
             segments=self._runner,
+            digests=lambda binding: self.tables.segments[binding.segment].engine.digests.values(),
             on_change=self.reporter.state_changed,
             on_traffic=self.reporter.counts_changed,
             fence_s=fence_s,

@@ -2,8 +2,13 @@
 
 The ring begins with how many have been written. Each record is the time in microseconds, and then each value
 in whole words. Reading changes nothing, so an answer that is lost on its way to the leader loses no digest.
+
+A digest may tell of a register's write, so it waits at the owner's gate as its packet does. Meanwhile its
+time is 0, which no reader asks for. It gets a new one as it is let out, or else never.
 """
 
+import time
+from array import array
 from collections.abc import Sequence
 
 from tasuki.emulator.engine.memory import WORD_BYTES, words_for, zeroed
@@ -30,18 +35,32 @@ class DigestRing:
         self._record_words, self._record_count = record_words(widths), record_count(widths)
         self.words = zeroed(FIRST_RECORD_WORD + self._record_count * self._record_words)
         self._view = memoryview(self.words).cast("Q")
+        self._times_us = self._view[FIRST_RECORD_WORD :: self._record_words]
+        self._sorted = self._shown_us = 0
 
     def newest_us(self) -> int:
         """Return the time of the last digest, or 0. Packets need not stand still for this."""
-        return self._view[self._start_of(self._view[COUNT_WORD] - 1)]
+        return max(self._times_us[(self._view[COUNT_WORD] - 1) % self._record_count], self._shown_us)
+
+    def take_new(self, *, withhold: bool) -> range:
+        """Return the numbers of those that have been made since the last call."""
+        new = range(self._sorted, self._view[COUNT_WORD])
+        self._sorted = new.stop
+        if withhold:
+            self._set_times(new, 0)
+        self._shown_us = self.newest_us()
+        return new
+
+    def let_out(self, numbers: range) -> None:
+        self._shown_us = time.monotonic_ns() // 1000
+        self._set_times(numbers, self._shown_us)
 
     def since(self, after_us: int) -> list[bytes]:
         """Return the records that are newer than a time, less their times, the oldest first and each once."""
-        records, written = [], self._view[COUNT_WORD]
-        for number in reversed(range(max(0, written - self._record_count), written)):
-            start = self._start_of(number)
-            if self._view[start] <= after_us:
-                break
+        records, written, times_us = [], self._view[COUNT_WORD], self._times_us.tolist()
+        newer = [place for place, made_us in enumerate(times_us) if made_us > after_us]
+        for place in sorted(newer, key=lambda place: (place - written) % self._record_count, reverse=True):
+            start = self._start_of(place)
             records.append(self.words[(start + 1) * WORD_BYTES : (start + self._record_words) * WORD_BYTES])
         return list(dict.fromkeys(records))[::-1]
 
@@ -52,6 +71,15 @@ class DigestRing:
             values.append(record[start : start + -(-bits // 8)][::-1])
             start += words_for(bits) * WORD_BYTES
         return tuple(values)
+
+    def _set_times(self, numbers: range, time_us: int) -> None:
+        """Those that the ring has overwritten since are left out."""
+        start = max(numbers.start, self._view[COUNT_WORD] - self._record_count)
+        while start < numbers.stop:
+            place = start % self._record_count
+            count = min(numbers.stop - start, self._record_count - place)
+            self._times_us[place : place + count] = memoryview(array("Q", [time_us]) * count)
+            start += count
 
     def _start_of(self, number: int) -> int:
         return FIRST_RECORD_WORD + number % self._record_count * self._record_words

@@ -10,12 +10,13 @@ import functools
 import os
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping
-from typing import cast
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import TypeVar, cast
 
 from tasuki.emulator.datapath import GATED, NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.engine.buckets import BucketCells
+from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.grown import GrownTracer
@@ -60,6 +61,8 @@ _GOODBYE_POLL_S = _REST_S = 0.002
 _LONGEST_FLUSH_S = 1.0
 _LONGEST_SAMPLING_S = 15.0
 
+Answer = TypeVar("Answer")
+
 
 class Node:
     """A switch's or an endpoint's data plane. Use it on its event loop only, and only after `start`.
@@ -77,6 +80,7 @@ class Node:
         segments: Callable[[Binding, Mapping[str, Cells]], Runner],
         on_change: Callable[[], None],
         on_traffic: Callable[[], None] = lambda: None,
+        digests: Callable[[Binding], Iterable[DigestRing]] = lambda _: (),
         fence_s: float = FENCE_S,
         catch_up_s: float = CATCH_UP_S,
         may_batch: bool = True,
@@ -96,6 +100,7 @@ class Node:
             new_buckets=BucketCells,
             new_loop=lambda _: packet_loop,
             spare_bytes=self._spare_bytes,
+            digests=digests,
         )
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
@@ -294,30 +299,46 @@ class Node:
             return self._machine.sample(deployment, goes_on=goes_on)
 
     @contextlib.contextmanager
-    def owned_cells(self, register_id: str, generation: int) -> Iterator[Cells]:
-        """Takes a turn with a register's cells. Raises ConflictError unless packets would use these now."""
+    def reading_digests(self) -> Iterator[None]:
+        """Takes a turn in which the rings show no digest whose packet's writes could still be lost."""
+        with self.exclusive():
+            self._machine.withhold_digests()
+            yield
+
+    async def use_cells(self, register_id: str, generation: int, use: Callable[[Cells], Answer]) -> Answer:
+        """Takes a turn with a register's cells, and returns once the standby has them as they then are.
+
+        Raises ConflictError unless packets would use these cells now, or if the standby may never get them.
+        """
+        outcome: asyncio.Future[bool] = self._loop.create_future()
         with self.exclusive():
             cells = self.cells(register_id)
             if cells is None or not self._machine.owns(register_id, generation):
                 raise ConflictError(f"{self.name} does not own {register_id} at present.")
-            yield cells
+            answer = use(cells)
+            self._machine.when_safe(register_id, generation, outcome.set_result)
+        if not outcome.done():
+            await asyncio.wait([outcome], timeout=_LONGEST_WAIT_FOR_A_RECEIPT_S)
+        if not (outcome.done() and outcome.result()):
+            raise ConflictError(f"{self.name} cannot reach the standby of {register_id} at present.")
+        return answer
 
     async def write_once(
         self, register_id: str, generation: int, order: Order, write: Callable[[Cells], None]
     ) -> None:
-        """Writes to `owned_cells`, unless this or an earlier owner has just had the same order.
+        """Writes as `use_cells` does, unless this or an earlier owner has just had the same order.
 
-        Returns once the standby has the write too. Raises ConflictError if it may never get it.
+        While the standby has yet to get the cells, the write waits unmade, lest it fail and still stand.
         """
-        outcome: asyncio.Future[bool] = self._loop.create_future()
-        with self.owned_cells(register_id, generation) as cells:
+
+        def carry_out(cells: Cells) -> None:
             if not self._machine.has_carried_out(register_id, order):
                 write(cells)
                 self._machine.note_order(register_id, generation, order)
-            self._machine.when_safe(register_id, generation, outcome.set_result)
-        await asyncio.wait([outcome], timeout=_LONGEST_WAIT_FOR_A_RECEIPT_S)
-        if not (outcome.done() and outcome.result()):
-            raise ConflictError(f"{self.name} cannot reach the standby of {register_id} at present.")
+
+        if self._machine.awaits_standby(register_id, generation):
+            await self.use_cells(register_id, generation, lambda _: None)
+        await self.use_cells(register_id, generation, carry_out)
 
     def _count_unfetched(self, deployment: str, reason: str, packets: int) -> None:
         self._machine.count_outside(deployment, reason, packets)

@@ -210,7 +210,7 @@ class Closing:
         ran = sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag))
         for vertex in ran:
             self.note_use(vertex, {})
-        self.receipts.stamp(vertex.gate for vertex in ran if vertex.gate)
+        self.receipts.stamp(ran)
 
     def doubt_standbys(self, generation: Generation) -> None:
         """Has the owners run nothing more until their standbys have answered."""

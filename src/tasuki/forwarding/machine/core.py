@@ -7,7 +7,7 @@ dial it, and call `end_session` if that fails.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,7 +18,7 @@ from tasuki.forwarding.entries import Register, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.dead_ends import DeadEnds
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Digests, Generation, Vertex
 from tasuki.forwarding.machine.hand_overs import HandOvers
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
@@ -100,13 +100,14 @@ class NodeMachine:
         new_buckets: NewCells | None = None,
         new_loop: Callable[[int], Loop] = PacketLoop,
         spare_bytes: Callable[[str], float] = lambda _: math.inf,
+        digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes those of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now.
         """
         self._name = name
-        self._segments = segments
+        self._segments, self._digests = segments, digests
         self._registers = Registers(new_cells, new_buckets or new_cells)
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         self._budget_bytes = fabric.metadata_budget_bytes
@@ -179,6 +180,7 @@ class NodeMachine:
         if not self._generations_of(generation.routes.deployment):
             self._closing.stragglers.keep_only(generation.routes.deployment, ())
         generation.runners.clear()
+        generation.digests.clear()
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
 
@@ -407,6 +409,11 @@ class NodeMachine:
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
         if self._closing.receipts.needs_export:
+            self._closing.account()
+
+    def withhold_digests(self) -> None:
+        """To be called before any are read, so that those of packets which wait at a gate are not."""
+        if any(gate.runs[0].digests for each in self._generations.values() for gate in each.gates.values()):
             self._closing.account()
 
     def deliver_all(self) -> bool:
@@ -639,6 +646,12 @@ class NodeMachine:
             self._closing.note_use(run, {register_id: order})
             self._standbys.announce(run.generation)
 
+    def awaits_standby(self, register_id: str, generation: int) -> bool:
+        """Says whether this node's standby has yet to get a register's cells."""
+        held = self._generations.get(generation)
+        gate = held.gates.get(register_id) if held else None
+        return gate is not None and not gate.is_open and gate.is_ahead(register_id)
+
     def when_safe(self, register_id: str, generation: int, on_outcome: Callable[[bool], None]) -> None:
         """Says in time whether cells that this node `owns` will outlast it, as they are now."""
         self._closing.account()
@@ -669,7 +682,9 @@ class NodeMachine:
                 cells = self._registers.attach(vertex)
                 if isinstance(run := vertex.entry.action, Run):
                     if run.segment not in runners:
-                        runners[run.segment] = self._segments(generation.routes.bindings[run.segment], cells)
+                        binding = generation.routes.bindings[run.segment]
+                        runners[run.segment] = self._segments(binding, cells)
+                        generation.digests[run.segment] = tuple(self._digests(binding))
                     vertex.runner = runners[run.segment]
         except Exception:
             for vertex in generation.vertices:

@@ -2,9 +2,9 @@
 
 import enum
 from collections import Counter, deque
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Protocol
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,
@@ -36,6 +36,13 @@ class Recovery(enum.Enum):
     PROMISED = enum.auto()
 
 
+class Digests(Protocol):
+    """Those of one kind that a segment has made, by their numbers. None that is withheld can be read."""
+
+    def take_new(self, *, withhold: bool) -> range: ...
+    def let_out(self, numbers: range, /) -> None: ...
+
+
 @dataclass(slots=True)
 class Lot:
     """Packets that ran before an export with these stamps. A controller's write has `on_outcome` instead."""
@@ -44,6 +51,7 @@ class Lot:
     pieces: list[Batch]
     on_outcome: Callable[[bool], None] | None = None
     exported_bytes: int = 0
+    digests: Sequence[tuple[Digests, range]] = ()
     is_urgent: bool = False
     ticks: int = 0
 
@@ -242,6 +250,11 @@ class Vertex:
         return ()
 
     @property
+    def digests(self) -> Sequence[Digests]:
+        action = self.entry.action
+        return self.generation.digests.get(action.segment, ()) if isinstance(action, Run) else ()
+
+    @property
     def ordered_groups(self) -> tuple[int, ...]:
         """Those whose packets have a register ahead."""
         return self.generation.routes.ordered_groups.get(self.index, ())
@@ -339,6 +352,7 @@ class Generation:
         self.number = routes.generation
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
         self.runners: dict[int, Runner] = {}
+        self.digests: dict[int, Sequence[Digests]] = {}
         self.allowances = {segment: Allowance(*rates) for segment, rates in routes.allowances.items()}
         self.open_vertices = len(self.vertices)
         self.dead: set[str] = set()

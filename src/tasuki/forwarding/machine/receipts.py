@@ -3,7 +3,7 @@
 An owner that is cut off, or that wakes from a freeze, runs packets for a while before it learns that its
 standby has taken over. If those left, later packets would miss their writes. So they wait at a *gate*. The
 standby answers each export with a `Receipt`, back along its route, and that lets out the packets which ran
-before it. So whoever takes over has the writes of every packet that has left.
+before it. So whoever takes over has the writes of every packet that has left. Their digests wait with them.
 
 The gate is open while the owner may go on alone (see `standbys.py`), and it has then said that it is `Ahead`.
 Packets whose writes another holder has overtaken are dropped, as if they had been on the link that died.
@@ -12,7 +12,7 @@ So does one that has stood still, until a new receipt has come.
 """
 
 import enum
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from tasuki.forwarding.entries import Export, Hop, Import
 from tasuki.forwarding.machine.generation import Gate, Generation, Lot, Vertex
@@ -81,16 +81,21 @@ class Receipts:
         """Whether packets wait for an export, and their gate for no receipt. A slow route gets fewer."""
         return any(gate.unstamped and not gate.lots for gate in self._traffic.busy_gates)
 
-    def stamp(self, used: Iterable[Gate]) -> None:
+    def stamp(self, ran: Sequence[Vertex]) -> None:
         """To be called once all that packets have written is exported. They may have left nothing to wait."""
         waiting = [gate for gate in self._traffic.busy_gates if gate.unstamped]
-        for gate in dict.fromkeys((*waiting, *(gate for gate in used if not gate.is_open))):
-            gate.lots.append(
-                Lot(self._stamps(gate), gate.unstamped, exported_bytes=gate.unstamped_export_bytes)
-            )
+        used = (run.gate for run in ran if run.gate and not run.gate.is_open)
+        for gate in dict.fromkeys((*waiting, *used)):
+            lot = Lot(self._stamps(gate), gate.unstamped, exported_bytes=gate.unstamped_export_bytes)
+            made = ((kind, kind.take_new(withhold=True)) for kind in gate.runs[0].digests)
+            lot.digests = [(kind, numbers) for kind, numbers in made if numbers]
+            gate.lots.append(lot)
             gate.unstamped_export_bytes = 0
             gate.unstamped, self._traffic.busy_gates[gate] = [], None
             self.let_out(gate)
+        for run in ran:
+            for kind in run.digests:
+                kind.take_new(withhold=False)
 
     def follow(self, gate: Gate, on_outcome: Callable[[bool], None]) -> None:
         """Says in time whether the present cells are as safe as those of a packet that has left."""
@@ -167,6 +172,8 @@ class Receipts:
 
     def _end(self, lot: Lot, *, is_safe: bool) -> None:
         self._traffic.leave_gate(lot.pieces, is_safe=is_safe)
+        for kind, numbers in lot.digests if is_safe else ():
+            kind.let_out(numbers)
         if lot.on_outcome:
             lot.on_outcome(is_safe)
 
