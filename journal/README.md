@@ -132,7 +132,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bug-demand-was-lost-at-full-size.md)
-- [Excess that fills a later link to the standby delays packets within demand](bug-excess-fills-a-later-link-to-the-standby.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows stop while a new standby is sent a large register](bug-flows-wait-for-a-new-standbys-cells.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
@@ -457,6 +456,7 @@ Some of these name a part that is still open.
 - [Edits alone made the counters report a crash's loss](bug-edits-reported-lost-counts.md)
 - [Egress never ran for a copy to port 511](bug-egress-never-ran-for-a-copy-to-port-511.md)
 - [Every flip sent each register whole to its standby](bug-every-flip-sent-registers-whole.md)
+- [Excess that filled a later link to the standby delayed packets within demand](bug-excess-fills-a-later-link-to-the-standby.md)
 - [Groups were charged nothing, and took gigabytes of a switch](bug-groups-filled-a-switch.md)
 - [Headers that a program adds were not reserved](bug-added-headers-were-not-reserved.md)
 - [Idle rows with many keys held up a neighbour's writes](bug-idle-rows-stalled-the-leader.md)

@@ -1,5 +1,7 @@
 """What neighbours tell each other, in order with their packets. `entry` is an index on the receiver."""
 
+import math
+
 import msgspec
 
 from tasuki.forwarding.node import NodeRoutes
@@ -205,11 +207,15 @@ class Repeated(_Message, frozen=True):
 
 
 class Receipt(_Message, frozen=True):
-    """A standby has these stamps. It goes back along a route of writes, as a `Repeat` does."""
+    """A standby has these stamps. It goes back along a route of writes, as a `Repeat` does.
+
+    `bytes_per_s` is the speed of the slowest link beyond the sender.
+    """
 
     generation: int
     entry: int
     stamps: tuple[Stamp, ...]
+    bytes_per_s: float = math.inf
 
 
 class Broken(_Message, frozen=True):

@@ -1,6 +1,7 @@
 """One node's share of one generation, and which of its edges are still open."""
 
 import enum
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -105,6 +106,7 @@ class Vertex:
         "attempt",
         "break_after",
         "break_before",
+        "bytes_per_s_beyond",
         "closed",
         "deferred_from_s",
         "entered_in",
@@ -159,6 +161,7 @@ class Vertex:
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.break_before: int | None = None
         self.break_after: int | None = None
+        self.bytes_per_s_beyond = math.inf  # Of the slowest link after the next, by the last receipt.
         self.whole = self.was_broken = self.is_waking = False
         self.closed = False
         self.has_refused = self.has_softened = False

@@ -25,8 +25,8 @@ OVERDUE_TICKS = 6
 # A route that is slow, and not dead, must not stop its owner. So twice its recent lag is allowed on top.
 _MOST_LAG_TICKS = 60
 _LEAST_LAG_TICKS = 2
-# Once the writes that await a receipt would take their link so long, excess is shed unrun. Its own writes
-# would hold up the receipts for all other packets.
+# Once the writes that await a receipt would take their slowest link so long, excess is shed unrun. Its own
+# writes would hold up the receipts for all other packets.
 _LONGEST_BACKLOG_S = 0.05
 
 
@@ -59,13 +59,20 @@ class Receipts:
 
     def _send_back(self, vertex: Vertex, stamps: tuple[Stamp, ...]) -> None:
         """Like a `Repeat`, it needs no open edge."""
+        receipt = Receipt(vertex.generation.number, vertex.index, stamps, self._bytes_per_s(vertex))
         for source in vertex.entry.sources:
-            self._traffic.send(source, Receipt(vertex.generation.number, vertex.index, stamps))
+            self._traffic.send(source, receipt)
+
+    def _bytes_per_s(self, vertex: Vertex) -> float:
+        """Returns the speed of the slowest link between an entry and the standby."""
+        next_links = [self._traffic.bytes_per_s(hop.node) for hop in vertex.hops()]
+        return min([*next_links, vertex.bytes_per_s_beyond])
 
     def receive(self, neighbour: str, generation: Generation, receipt: Receipt) -> None:
         vertex = generation.senders_of_writes.get(Hop(neighbour, receipt.entry))
         if vertex is None:
             return
+        vertex.bytes_per_s_beyond = receipt.bytes_per_s
         self._send_back(vertex, receipt.stamps)
         for register, stamp in zip(vertex.registers, receipt.stamps, strict=False):
             if gate := generation.gates.get(register.id):
@@ -190,8 +197,8 @@ class Receipts:
         exports = (
             self._registers.exports_in_use(gate.registers[0], gate.runs[0].generation) if gate.lots else ()
         )
-        rates = [self._traffic.bytes_per_s(hop.node) for export in exports for hop in export.hops()]
-        return sum(lot.exported_bytes for lot in gate.lots) > min(rates, default=0) * _LONGEST_BACKLOG_S
+        bytes_per_s = min(map(self._bytes_per_s, exports), default=0)
+        return sum(lot.exported_bytes for lot in gate.lots) > bytes_per_s * _LONGEST_BACKLOG_S
 
     def _set_rules(self, gate: Gate) -> None:
         for run in gate.runs:
