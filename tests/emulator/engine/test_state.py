@@ -97,6 +97,22 @@ def test_a_snapshot_replaces_whatever_was_there():
     assert stale.nonzero() == owner.nonzero() != {}
 
 
+@pytest.mark.parametrize("width_bits", [1, 3, 8, 9, 20, 32])
+def test_a_snapshot_of_a_well_filled_register_is_about_as_large_as_that(width_bits):
+    """Its flows wait while it crosses the links."""
+    random, size = Random(width_bits), 40_000
+    owner, stale = Cells(width_bits, size), Cells(width_bits, size)
+    for cells, indexes in ((owner, random.sample(range(5, size - 9), size * 9 // 10)), (stale, range(size))):
+        cells.preset(
+            {i: random.getrandbits(width_bits).to_bytes(cells.value_bytes, "little") for i in indexes}
+        )
+    stale.apply(snapshot := owner.snapshot(), replace=True)
+    assert stale.nonzero() == owner.nonzero()
+    assert len(snapshot) < size * (width_bits + 1) / 8 + 100
+    with pytest.raises(InputError):
+        Cells(width_bits + 1, size).apply(snapshot, replace=True)
+
+
 def test_cells_of_another_shape_are_refused():
     with pytest.raises(InputError, match="needs 9 cells of 70 bits"):
         run(Cells(WIDE_BITS, 8))

@@ -9,6 +9,7 @@ segment                  what a switch holds: start here
 codegen, bytecode        a program into instructions
 jit                      instructions into machine code
 tables, indexes, memory  entries, registers and counters, as words that the machine reads
+planes                   a well-filled register's cells, packed for another switch
 replica, direct          writes to those entries, and each row's counts
 digests                  what a segment has to tell the tenant's controller
 loop, datagrams          batches of packets, past the machine and through sockets

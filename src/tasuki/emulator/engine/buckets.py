@@ -85,7 +85,7 @@ class BucketCells(Cells):
             super().apply(self.records_for(vacated, 0) + b"".join(moved))
 
     def snapshot(self) -> bytes:
-        return self._dated(super().snapshot())
+        return self._dated(self._records())
 
     def take_changes(self) -> bytes:
         return self._dated(super().take_changes())

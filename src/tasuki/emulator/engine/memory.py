@@ -2,10 +2,11 @@
 
 import contextlib
 import mmap
+import struct
 from array import array
 from collections.abc import Iterable, Mapping
 
-from tasuki.emulator.engine import _native
+from tasuki.emulator.engine import _native, planes
 from tasuki.errors import InputError
 from tasuki.forwarding.pages import Page, cells_in_a_page, nonzero_cells
 
@@ -22,6 +23,10 @@ WRITES, CHANGED, _HEAD_WORDS = range(3)
 HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
 DIRTY, _CLEAN = b"\x01", b"\x02"
 _WRITTEN = _CLEAN, DIRTY
+# A snapshot in planes begins with an index that no cell has, its first cell and their number.
+_PLANES = struct.Struct("<4sII")
+_NO_INDEX = b"\xff" * INDEX_BYTES
+_LEAST_BYTES_IN_PLANES = 1 << 16
 
 
 def words_for(bits: int) -> int:
@@ -145,8 +150,17 @@ class Cells:
         return b"".join([index.to_bytes(INDEX_BYTES, "little") + written for index in indexes])
 
     def snapshot(self) -> bytes:
-        """Returns records of every cell that was ever written."""
-        return b"".join(self._collect(mark, mark) for mark in _WRITTEN)
+        """Returns every cell that was ever written: as records, or in planes if that saves a third."""
+        start = self.next_written(0, self.size).start
+        stop = max(self.marks.rfind(mark, HEAD_BYTES) for mark in _WRITTEN) + 1 - HEAD_BYTES
+        span = range(start, max(start, stop))
+        marks = self._cell_marks[span.start : span.stop].tobytes()
+        records_bytes = (len(marks) - marks.count(0)) * self.record_bytes
+        planes_bytes = planes.packed_bytes(len(marks), self.width_bits)
+        if records_bytes < max(_LEAST_BYTES_IN_PLANES, 1.5 * planes_bytes):
+            return self._records()
+        values = [self.values[self._plane(span, byte)] for byte in range(self.value_bytes)]
+        return _PLANES.pack(_NO_INDEX, span.start, len(span)) + planes.pack(marks, values, self.width_bits)
 
     def take_changes(self) -> bytes:
         """Returns records of the cells written or applied since the last call."""
@@ -157,9 +171,27 @@ class Cells:
 
     def apply(self, records: bytes, *, replace: bool = False) -> None:
         """Stores the records' values. With `replace`, as for a snapshot, every other cell becomes 0."""
-        if not _native.apply_cells(self.values, self._cell_marks, self.value_bytes, records, replace):
+        if replace and records.startswith(_NO_INDEX) and len(records) > _PLANES.size:
+            self._replace_by_planes(records)
+        elif not _native.apply_cells(self.values, self._cell_marks, self.value_bytes, records, replace):
             raise InputError(f"These are not records of {self.size} cells of {self.width_bits} bits.")
         self._head[CHANGED] = 1
+
+    def _replace_by_planes(self, snapshot: bytes) -> None:
+        (_, start, count), packed = _PLANES.unpack_from(snapshot), snapshot[_PLANES.size :]
+        if start + count > self.size or len(packed) != planes.packed_bytes(count, self.width_bits):
+            raise InputError(f"These are not planes of {self.size} cells of {self.width_bits} bits.")
+        written, values = planes.unpack(packed, count, self.width_bits)
+        _native.apply_cells(self.values, self._cell_marks, self.value_bytes, b"", True)
+        self._cell_marks[start : start + count] = written  # A 1 is `DIRTY`.
+        for byte, plane in enumerate(values):
+            self.values[self._plane(range(start, start + count), byte)] = plane
+
+    def _plane(self, span: range, byte: int) -> slice:
+        return slice(span.start * self._stride + byte, span.stop * self._stride, self._stride)
+
+    def _records(self) -> bytes:
+        return b"".join(self._collect(mark, mark) for mark in _WRITTEN)
 
     def _collect(self, mark: bytes, new_mark: bytes) -> bytes:
         return _native.collect_cells(self.values, self._cell_marks, self.value_bytes, mark[0], new_mark[0])
