@@ -2,8 +2,10 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 
+from tasuki.control import ledger, schema
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.place import Network
 from tasuki.rollout import Deployment, Observed, Situation, State, Totals, accounts, counters
@@ -95,3 +97,28 @@ def test_a_cell_that_is_forgotten_does_not_come_back_when_its_switch_restarts(si
     doomed = {"hits": {3}}
     state = counters.forget_cells(situation, deployment="a", totals=doomed, copies={COPY: doomed})
     assert after_a_restart(replace(situation, state=state)).counters == {"hits": {}}
+
+
+@pytest.mark.parametrize("is_migrated", [False, True])
+def test_idle_counts_are_stored_only_when_they_change(is_migrated):
+    def report(boot, sequence, **more):
+        before, after = ledger.load_state(stored), ledger.load_state(stored)
+        accounts.absorb(after, "s", NodeReport(boot, sequence, pipeline=7, **more), None, 0.0)
+        written = ledger.changes(before, after)
+        for key, value in written.items():
+            stored[key] = value
+            if value is None:
+                del stored[key]
+        assert ledger.load_state(stored).tallies == after.tallies
+        return sum(len(value or b"") for value in written.values())
+
+    idle, stored = {SEGMENT: {"hits": dict.fromkeys(range(1000), (1, 64))}}, {}
+    if is_migrated:
+        old = {"boot": "first", "sequence": 1, "pipeline": 7, "counters": idle}
+        stored = schema.migrated({schema.VERSION_KEY: b"3", "tallies/s": msgspec.msgpack.encode(old)})
+    else:
+        report("first", 1, idle_counters=idle)
+    assert report("first", 2, idle_counters=idle) < 1000
+    assert ledger.load_state(stored).tallies["s"].counters == idle
+    report("second", 1)
+    assert not ledger.load_state(stored).tallies["s"].counters

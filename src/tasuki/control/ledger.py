@@ -1,14 +1,20 @@
-"""The planner's state as keys and values: one key for each record, so a step writes only what it changed."""
+"""The planner's state as keys and values: one key for each record, so a step writes only what it changed.
+
+A tally changes with every packet count. Its `counters` seldom do, and may be huge, so they are kept apart.
+"""
 
 import typing
 from collections.abc import Mapping
+from dataclasses import replace
 
 import msgspec
 
 from tasuki.rollout import TABLES, State
 from tasuki.rollout.hardware.records import Machine, Topology
+from tasuki.rollout.state import Tally
 
 _SERIAL = "serial"
+_IDLE_COUNTS = "idle_counts"
 
 
 def _key_and_record(table: type) -> tuple[typing.Any, ...]:
@@ -20,6 +26,7 @@ _TYPES = {
     name: _key_and_record(hint) for name, hint in typing.get_type_hints(State).items() if name in TABLES
 }
 _DECODERS = {name: msgspec.msgpack.Decoder(record) for name, (_, record) in _TYPES.items()}
+_decode_idle_counts = msgspec.msgpack.Decoder(typing.get_type_hints(Tally)["counters"]).decode
 
 
 def serial_of(stored: Mapping[str, bytes]) -> int:
@@ -37,8 +44,12 @@ def machines_of(stored: Mapping[str, bytes]) -> dict[str, Machine]:
 def load_state(stored: Mapping[str, bytes]) -> State:
     state = State(serial=serial_of(stored))
     rows = [(*key.partition("/"), value) for key, value in stored.items() if "/" in key]
+    rows = [row for row in rows if row[0] != _IDLE_COUNTS]
     for table, key, value in sorted((table, _TYPES[table][0](key), value) for table, _, key, value in rows):
         getattr(state, table)[key] = _DECODERS[table].decode(value)
+    for node, tally in list(state.tallies.items()):
+        if counts := stored.get(f"{_IDLE_COUNTS}/{node}"):
+            state.tallies[node] = replace(tally, counters=_decode_idle_counts(counts))
     return state
 
 
@@ -47,7 +58,22 @@ def changes(before: State, after: State) -> dict[str, bytes | None]:
     for table in sorted(after.changed_tables(before)):
         old, new = getattr(before, table), getattr(after, table)
         found.update((f"{table}/{key}", None) for key in old.keys() - new.keys())
-        found.update(
-            (f"{table}/{k}", msgspec.msgpack.encode(v)) for k, v in new.items() if old.get(k) is not v
-        )
+        found.update((f"{table}/{k}", _encode(v)) for k, v in new.items() if old.get(k) is not v)
+        if table == "tallies":
+            found.update(_changed_idle_counts(old, new))
+    return found
+
+
+def _encode(record: object) -> bytes:
+    if isinstance(record, Tally) and record.counters:
+        record = replace(record, counters={})
+    return msgspec.msgpack.encode(record)
+
+
+def _changed_idle_counts(old: Mapping[str, Tally], new: Mapping[str, Tally]) -> dict[str, bytes | None]:
+    found: dict[str, bytes | None] = {}
+    for node in sorted(old.keys() | new.keys()):
+        before, after = (tallies[node].counters if node in tallies else {} for tallies in (old, new))
+        if before != after:
+            found[f"{_IDLE_COUNTS}/{node}"] = msgspec.msgpack.encode(after) if after else None
     return found

@@ -79,7 +79,19 @@ def _page_saved_cells(tables: Tables) -> None:
             pages.append([start, count, zlib.compress(marks + values)])
 
 
-_STEPS_TO_4: list[Callable[[Tables], None]] = [_page_saved_cells, _date_the_builds, _remember_what_served]
+def _set_idle_counts_apart(tables: Tables) -> None:
+    """Give the counters of each tally a record of their own."""
+    for node, tally in tables["tallies"].items():
+        if counts := tally.pop("counters", None):
+            tables["idle_counts"][node] = counts
+
+
+_STEPS_TO_4: list[Callable[[Tables], None]] = [
+    _page_saved_cells,
+    _date_the_builds,
+    _remember_what_served,
+    _set_idle_counts_apart,
+]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
 

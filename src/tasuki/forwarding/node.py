@@ -2,7 +2,7 @@
 
 import enum
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
 from tasuki.forwarding.entries import Entry, Register, Run
@@ -241,3 +241,20 @@ class NodeReport:
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
     former_users: Mapping[int, str] = field(default_factory=dict)
     """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
+    still_idle: tuple[str, ...] = ()
+    """On its way to the leader: the segments whose `idle_counters` are as in the stream's last report."""
+
+    def abridged(self, last: "NodeReport | None") -> "NodeReport":
+        """Leave out the idle counts that the stream has carried already, which may be millions."""
+        known = last.idle_counters if last else {}
+        same = tuple(name for name, arrays in self.idle_counters.items() if known.get(name) is arrays)
+        new = {name: arrays for name, arrays in self.idle_counters.items() if name not in same}
+        return replace(self, idle_counters=new, still_idle=same) if same else self
+
+    def completed(self, last: "NodeReport | None") -> "NodeReport":
+        """Undo `abridged`. The counts are the very same objects, so they compare at once."""
+        if not self.still_idle:
+            return self
+        known = last.idle_counters if last else {}
+        same = {name: known[name] for name in self.still_idle}
+        return replace(self, idle_counters={**same, **self.idle_counters}, still_idle=())

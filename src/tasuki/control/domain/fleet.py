@@ -142,6 +142,7 @@ class Fleet:
         self._assignments = Assignments(fabric, directory.controllers, self._send, cabled)
         self._lead = messages.Lead(epoch, {name: directory.nodes[name] for name in added})
         self._connections: dict[str, _Connection] = {}
+        self._last_reports: dict[str, NodeReport] = {}
         self._losses_s: deque[float] = deque(maxlen=4)
         self._question_numbers = itertools.count()
         self._watchdog = Watchdog()
@@ -346,7 +347,10 @@ class Fleet:
     def _heed(self, report: messages.Report) -> None:
         if self._assignments.heeds(report):
             self._assignments.note_reach(report)
-            self._on_report(report.node, None if report.encoded is None else _decode_report(report.encoded))
+            last, heard = self._last_reports.pop(report.node, None), None
+            if report.encoded is not None:
+                heard = self._last_reports[report.node] = _decode_report(report.encoded).completed(last)
+            self._on_report(report.node, heard)
             if report.is_dead:
                 self._on_death(report.node)
 

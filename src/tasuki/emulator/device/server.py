@@ -127,6 +127,7 @@ class P4RuntimeServer:
 
     async def _speak(self, call: _Call, client: Client) -> None:
         """A report is made only when it can be sent, so a slow controller gets fewer, and never old ones."""
+        report = None
         while True:
             await client.wake.wait()
             client.wake.clear()
@@ -140,8 +141,8 @@ class P4RuntimeServer:
                 await _send(call, p4r.StreamMessageResponse(other=answer))
             if client.owed_report:
                 client.owed_report = client.owed_echo = False
-                report = self._device.report()
-                packed = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(report))
+                last, report = report, self._device.report()
+                packed = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(report.abridged(last)))
                 await _send(call, p4r.StreamMessageResponse(other=packed))
                 if report.has_left:
                     client.has_last_report = True

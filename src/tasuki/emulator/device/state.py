@@ -110,7 +110,7 @@ class Device:
             return self._report()
 
     def is_reported_idle(self, segment: str) -> bool:
-        """Say whether each report repeats a segment's counts."""
+        """Say whether each report stands for a segment's counts."""
         return segment in self._idle_counters
 
     def _report(self) -> NodeReport:
