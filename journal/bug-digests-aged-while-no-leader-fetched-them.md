@@ -10,7 +10,7 @@ as unread if it then waited 3 s for that worker, because it renewed their loan o
 switch counts a digest's age only up to the last time that a leader asked. A loan is renewed from the moment of its fetch. A leader that wakes from a
 stall of over 2 s fetches neither for 2 s, since its relays may have given its streams up.
 
-**Test.** `test_so_do_digests` in `tests/p4runtime/test_leader_changes.py`.
+**Test.** `test_so_do_digests` in `tests/p4runtime/test_leader_changes.py`. `tests/p4runtime/test_fetching.py` has those of the renewal and of a leader that wakes.
 
 **Cost.** After a long absence of the leader, a primary gets digests that are as old. A switch still has only its last 4,096. After such a stall,
 digests and packet-ins are 2 s later still.

@@ -10,13 +10,14 @@ from finsy.proto import p4r
 from grpclib.const import Status
 
 from tasuki.control.domain import fleet
-from tasuki.control.p4runtime import batches, notifying, streams
+from tasuki.control.p4runtime import batches, loans, notifying, streams
 from tasuki.control.p4runtime.loans import Loan
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.control.pacing import Pace
 from tasuki.emulator.device import reads
 from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S, Origin
 from tasuki.wire.p4runtime import calls
+from tests.support.waiting import PATIENCE_S, until
 
 PACKET = p4r.StreamMessageResponse(packet={"payload": b"packet"})
 DIGEST = p4r.StreamMessageResponse(digest={"digest_id": 1})
@@ -87,6 +88,72 @@ async def test_a_host_that_has_left_is_asked_until_no_later_leader_would_be_give
         is_asked_for_good = old in pump._fetches
         stop(pump)
     assert is_asked and not is_asked_for_good
+
+
+async def expect_only_once_the_doubt_is_over(controllers: Controllers, fetch: AsyncMock, work) -> None:
+    """`work` is that of a leader which has just stood still."""
+    fetch.side_effect = forever
+    controllers.note_stall(math.inf)
+    working = asyncio.create_task(work)
+    await take_turns()
+    assert not fetch.called
+    controllers.note_stall(-math.inf)
+    await until(lambda: fetch.called)
+    working.cancel()
+
+
+async def test_a_leader_that_wakes_fetches_no_packet_ins_for_streams_that_may_have_gone(reader, monkeypatch):
+    monkeypatch.setattr(streams, "_cpu_endpoints", lambda _: {"rack"})
+    monkeypatch.setattr(streams, "_say_unread_if_the_term_lasts", Mock())
+    switch, fleet = reader.switch, reader.switch.leader.fleet
+    work = streams._fetch_packets_in(switch)
+    await expect_only_once_the_doubt_is_over(switch.controllers, fleet.fetch_packets_in, work)
+    assert not fleet.leave_packets_in_unread.called
+
+
+async def test_nor_any_digests_and_then_it_asks_for_those_of_its_absence(reader, monkeypatch):
+    async def work():
+        async with asyncio.TaskGroup() as tasks:
+            pump = notifying._DigestPump(reader.switch, Mock(), tasks)
+            await pump._wanted_digests()
+            pump._fetch_from({notifying._Host("s1", "segment")})
+
+    monkeypatch.setattr(notifying, "_pipeline", AsyncMock(return_value=Mock(digests={})))
+    controllers, fetch = reader.switch.controllers, reader.switch.leader.fleet.fetch_digests
+    controllers.has_inherited = False
+    await expect_only_once_the_doubt_is_over(controllers, fetch, work())
+    assert fetch.call_args.args[-1] / 1e6 == LONGEST_ABSENCE_S
+
+
+async def test_a_loan_is_renewed_until_its_last_packet_is_sent(reader, monkeypatch):
+    """That is while its headers are worked out, and while it waits for a slow controller."""
+
+    async def pipeline_of(*_):
+        await has_headers.wait()
+        return Mock(packet_in=Mock(to_packet_in=lambda frame: p4r.PacketIn(payload=frame)))
+
+    async def next_report():
+        while not told.empty():
+            told.get_nowait()
+        return list((await told.get()).values())
+
+    has_headers, told, fleet = asyncio.Event(), asyncio.Queue(), reader.switch.leader.fleet
+    monkeypatch.setattr(loans, "RENEW_LOANS_EVERY_S", 0.001)
+    monkeypatch.setattr(streams, "_pipeline_of", pipeline_of)
+    monkeypatch.setattr(calls, "send", AsyncMock())
+    fleet.fetch_packets_in.return_value = [(Origin(), b"frame")]
+    fleet.settle_packets_in.side_effect = lambda _, missed: told.put_nowait(missed)
+    fetching = asyncio.create_task(streams._fetch_once(reader.switch, "rack"))
+    async with asyncio.timeout(PATIENCE_S):
+        assert await next_report() == await next_report() == [None]
+        has_headers.set()
+        await fetching
+        assert await next_report() == [None]
+        speaking = asyncio.create_task(reader.speak(Mock()))
+        while (report := list((await told.get()).values())) == [None]:
+            pass
+    assert report == [0]
+    speaking.cancel()
 
 
 async def test_a_backlog_of_packet_ins_leaves_digests_a_bounded_room(reader, monkeypatch):
