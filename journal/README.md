@@ -141,7 +141,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [On too few cores, the drops of a cut are counted late](bug-too-few-cores-delay-the-counts-of-a-cut.md)
 - [One domain's crash stops a holder in another](bug-a-domains-crash-stops-a-holder.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bug-a-deep-link-queue-slows-drains-and-edits.md)
-- [One tenant's idle counters slow everyone's edits](bug-idle-counters-slow-every-edit.md)
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Some programs that clone and recirculate are refused](bug-some-clones-of-later-passes-are-refused.md)
 - [Some splits turn jumbo frames away](bug-some-splits-turn-jumbo-frames-away.md)
@@ -490,6 +489,7 @@ Some of these name a part that is still open.
 - [One packet killed a shared switch](bug-one-packet-killed-a-shared-switch.md)
 - [One stalled switch made its endpoint kill itself](bug-an-endpoint-killed-itself.md)
 - [One tenant could fill etcd for good](bug-tenant-fills-the-store.md)
+- [One tenant's idle counters slowed everyone's edits](bug-idle-counters-slow-every-edit.md)
 - [One tenant's single flow dropped another's packets](bug-one-flow-dropped-other-tenants.md)
 - [One tenant's unused registers filled the leader](bug-unused-registers-filled-the-leader.md)
 - [One write to a large group killed the switches that ran it](bug-a-group-write-killed-switches.md)

@@ -1,14 +1,16 @@
-# Open: one tenant's idle counters slow everyone's edits
+# One tenant's idle counters slowed everyone's edits
 
 **Seen.** A tester of the data plane drained and returned the switches of a deployment whose counters had one to three million cells in use.
 From then on another tenant's edits took 1 to 10 s, and not 0.2 s.
 
-**Cause.** A switch repeats the counts of its retired segments in every report, until it is reprogrammed. The leader decodes them each time,
-and stores them again with the switch's packet counts.
+**Cause.** A switch repeated the counts of its retired segments in every report, until it was reprogrammed. The leader decoded them each time,
+and stored them again with the switch's packet counts.
 
-**Fix.** None yet. A switch must not leave them out before it knows that they are stored, since a report or a leader may be lost. That takes
-a word for it in the switch's config, and a place for them in the store that changes only with them.
+**Fix.** A report only names the segments whose counts its stream has carried already, and the leader puts them back from the last report. That needs no word
+that they are stored: no report of a stream is skipped, and each new leader or controller has a new stream. In the store they have a key of their own.
+The tester's edits then took 0.2 s before and after.
 
-**Test.** `test_idle_counters_are_not_repeated…` in `tests/control/domain/test_honest_switch.py` is expected to fail.
+**Test.** `test_idle_counters_are_not_repeated_in_every_report` in `tests/control/domain/test_honest_switch.py`, and
+`test_idle_counts_are_stored_only_when_they_change` in `tests/rollout/test_counters.py`.
 
-**Cost.** None.
+**Cost.** None. They are still decoded once for each new stream.
