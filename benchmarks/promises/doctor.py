@@ -781,6 +781,15 @@ def _count_in_a_failure_as(reason: str) -> Lie:
     return lie
 
 
+def _count_under_two_reasons(record: Record) -> Record:
+    """The one packet that is lost was sent to a dead rack, so either reason alone could be true."""
+    doctored = _count_in_a_failure_as("no_path")(record)
+    racks = [rack["name"] for rack in record.setup["fabric"]["endpoints"]]
+    record.notes["fault"][0] |= {"role": "endpoint", "names": racks}
+    _pulse(record)["drops"]["endpoint_overload"] = 1
+    return doctored
+
+
 def _freeze_deliveries(record: Record) -> None:
     record.notes["fault"] = []
     _pulse(record)["delivered"] = 0
@@ -798,6 +807,15 @@ def _delay_behind_a_dead_leader(record: Record) -> None:
     record.notes["statuses"].append({"rows": {}, "asked": at + 32, "ended": at + 32})
 
 
+def _delay_after_a_fault_has_passed(record: Record) -> None:
+    """A member of the store is paused for a second. The leader answers after that, and then falls silent."""
+    _delay_behind_a_dead_leader(record)
+    at = record.notes["fault"][0]["at"]
+    record.received["at"][_pulse_arrivals(record)[-1]] -= 10
+    record.notes["fault"][1] |= {"role": "store", "how": "pause", "at": at - 3, "until": at - 2}
+    record.notes["statuses"].append({"rows": {}, "asked": at, "ended": at})
+
+
 def _succeed_late(how: str, after_s: float) -> Lie:
     def lie(record: Record) -> None:
         at = record.setup["at"]
@@ -812,6 +830,15 @@ def _hold_a_write(record: Record) -> None:
     write["ended"] = write["began"] + 6
     record.notes["write"] = [each for each in record.notes["write"] if "restored" not in each]
     _clue(record, record.when(write["began"]))
+
+
+def _hold_a_write_behind_an_undo(record: Record) -> None:
+    _hold_a_write(record)
+    write = _first(record, "entry_write", name=WRITTEN)
+    write["ended"] = write["began"] + 31
+    span = {"began": write["began"], "ended": write["ended"]}
+    record.notes["write"].append({"name": WRITTEN, "action": "edit", "status": 503, "restored": 1, **span})
+    record.notes["fault"] = []
 
 
 def _overload(name: str, **counts: object) -> Lie:
@@ -912,6 +939,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _count_as("program"),
         _count_as("too_big"),
         *map(_count_in_a_failure_as, ("no_path", "link_overload", "endpoint_overload", "too_late")),
+        _count_under_two_reasons,
     ],
     "old_writes_survive": [
         _pause_in_place_of_the_crash(_set_a_register_back),
@@ -925,6 +953,7 @@ MORE_LIES: dict[str, list[Lie]] = {
     "writes_end": [
         _amid_a_fault(_hold_a_write, "switch", "kill"),
         _amid_a_fault(_hold_a_write, "controller", "pause"),
+        _hold_a_write_behind_an_undo,
     ],
     "errands_lose_nothing": [_amid_a_fault(_lose_an_errand(errands.READ), "switch", "kill")],
     "pipelines_clear_or_keep": [
@@ -1018,7 +1047,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _count_late(9, is_cut_off=True, says_so=True),
         _freeze_deliveries,
     ],
-    "buffering_ends": [_delay_under_a_leader, _delay_behind_a_dead_leader],
+    "buffering_ends": [_delay_under_a_leader, _delay_behind_a_dead_leader, _delay_after_a_fault_has_passed],
 }
 
 

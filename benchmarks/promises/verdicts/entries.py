@@ -6,6 +6,7 @@ from ..probes import CONTROLLED
 from .evidence import Evidence, Finding, spread
 
 ANSWERED_WITHIN_S = 5  # Beyond this a write has waited, even on a busy machine.
+OWN_DOING_S = 25  # The most that one undo or rotation excuses.
 ROUTED_WITHIN_S = 10  # From a host's failure, or from when there is a leader again.
 
 
@@ -78,9 +79,10 @@ def _hindrances(seen: Evidence, name: str) -> list[tuple[float, float]]:
             )
             spans.append((failure["at"], led + ROUTED_WITHIN_S))
     rotations = (each for each in seen.record.notes["operation"] if each["what"] == "rotation")
-    spans += [(each["at"], each["until"] + ANSWERED_WITHIN_S) for each in rotations if name == CONTROLLED]
+    own = [(each["at"], each["until"] + ANSWERED_WITHIN_S) for each in rotations if name == CONTROLLED]
     undos = (write for write in seen.record.notes["write"] if write["name"] == name and "restored" in write)
-    return spans + [(undo["began"], undo["ended"]) for undo in undos]
+    own += [(undo["began"], undo["ended"]) for undo in undos]
+    return spans + [(max(since, until - OWN_DOING_S), until) for since, until in own]
 
 
 def writes_end(seen: Evidence) -> Finding:

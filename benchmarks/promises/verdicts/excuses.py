@@ -45,13 +45,17 @@ def led_again_by(fault: Note) -> float:
     return (fault["at"] if leaves_a_majority else fault["until"]) + FAIL_OVER_S
 
 
-def _forced_silences(record: Record, outages: list[tuple[float, float]]) -> list[tuple[float, float]]:
+def _forced_silences(record: Record) -> list[tuple[float, float]]:
     """When an injected fault left no leader. A cluster that loses its leader unprovoked has no excuse."""
     # A leader that still holds its counts back already answers about copies.
     answers = sorted(reading["ended"] for reading in record.notes["statuses"] + record.notes["copies"])
+    faults = [f for f in record.notes["fault"] if f["role"] in LEADERLESS_ROLES and f["at"] < led_again_by(f)]
     silences = []
     for start, end in pairwise(answers):
-        causes = [until for since, until in outages if since < end and start < until]
+        # A leader that has answered since a fault ended has got over it.
+        causes = [
+            led_again_by(f) for f in faults if f["at"] < end and start < min(f["until"], led_again_by(f))
+        ]
         if causes and end - start > SILENCE_S:
             silences.append((start, min(end, max(causes))))
     return silences
@@ -86,7 +90,7 @@ class Excuses:
         self._record, fabric = record, record.setup["fabric"]
         spans = ((f["at"], led_again_by(f)) for f in record.notes["fault"] if f["role"] in LEADERLESS_ROLES)
         self.outages = [(since, until) for since, until in spans if since < until]
-        self.silences = _forced_silences(record, self.outages)
+        self.silences = _forced_silences(record)
         self.failures = [
             _with_its_return(fault, self.silences)
             for fault in record.notes["fault"]

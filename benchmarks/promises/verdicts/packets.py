@@ -18,6 +18,7 @@ COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their gener
 SETTLED_S = 2  # A failure this soon after a return could hold up the same packets.
 _PROGRAMS_REASONS = ("program", "no_such_port", "too_many_passes")
 _BY_FAILURES = ("no_path", "endpoint_overload", "clone_lost", "too_late")
+_TOGETHER = "all by failures"  # A packet has one reason, though several may be true of it.
 _OTHER_TOTALS = ("entered", "replicated", "delivered", "register_losses")
 
 
@@ -257,7 +258,8 @@ def drops_have_true_reasons(seen: Evidence) -> Finding:
     for life in (life for life in seen.lives if life.readings):
         missing, possible_at = _may_be_counted(seen, life), defaultdict(list)
         for serial in missing:
-            for reason in _possible_reasons(seen, life, serial):
+            reasons = _possible_reasons(seen, life, serial)
+            for reason in [*reasons, _TOGETHER] if reasons else ():
                 possible_at[reason].append(sent_at[serial])
         droppable = missing[seen.fates.droppable[missing]]
         possible_at["program"] = sent_at[droppable]
@@ -265,6 +267,7 @@ def drops_have_true_reasons(seen: Evidence) -> Finding:
             drops = Counter(row["drops"])
             drops["program"] = sum(drops.pop(reason, 0) for reason in _PROGRAMS_REASONS)
             del drops["switch_failure"]
+            drops[_TOGETHER] = sum(drops[reason] for reason in _BY_FAILURES)
             most = {reason: bisect_left(possible_at[reason], row["ended"]) for reason in drops}
             if untrue := {reason: count for reason, count in most.items() if drops[reason] > count}:
                 when = seen.record.when(row["ended"])
