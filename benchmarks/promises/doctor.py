@@ -416,6 +416,25 @@ def _lose_counts_in_silence(record: Record) -> None:
     _clue(record, "no loss was reported")
 
 
+def lose_counts_between_readings(record: Record, *, is_a_host: bool, is_named: bool) -> None:
+    """A switch that no reading shows has crashed, and `losses` rises. With both flags, that is no lie."""
+    _misread("counter", packets=0, unreachable=[], losses=10**6)(record)
+    last = next(read for read in reversed(record.notes["counter"]) if read["name"] == TALLY)
+    at, (crashed, other, *_) = last["asked"] - 1, _switches(record)
+    record.notes["counter"] = [last]
+    record.notes["fault"] = [{"role": "switch", "how": "kill", "names": [crashed], "at": at, "until": at}]
+    record.notes["copies"] = [{"name": TALLY, "loaded": [[other]], "asked": at - 20, "ended": at - 20}]
+    record.notes["event"] = [
+        {"what": what, "deployment": TALLY, "switches": [crashed if is_it else other], "at_s": at + after_s}
+        for what, is_it, after_s in (("reprogramming", is_a_host, -10), ("counts_lost", is_named, 0.5))
+    ]
+
+
+def _lose_counts_with_no_event(record: Record) -> None:
+    lose_counts_between_readings(record, is_a_host=True, is_named=False)
+    record.notes["copies"][0]["loaded"] = [_switches(record)]
+
+
 def _ledger_step(record: Record, action: str, **fields: object) -> tuple[Note, Note]:
     """The first such step that changed the entries, with the one before it."""
     for before, step in pairwise(record.notes["ledger"]):
@@ -1006,7 +1025,13 @@ MORE_LIES: dict[str, list[Lie]] = {
         _misread("register", owner=None, cells={}),
         _misread_after_a_report,
     ],
-    "counters_keep_count": [_misread("counter", packets=10**9), _lose_counts_in_silence],
+    "counters_keep_count": [
+        _misread("counter", packets=10**9),
+        _lose_counts_in_silence,
+        _lose_counts_with_no_event,
+        lambda r: lose_counts_between_readings(r, is_a_host=False, is_named=True),
+        lambda r: lose_counts_between_readings(r, is_a_host=True, is_named=False),
+    ],
     "entries_follow_their_rules": [
         _spoil_the_ledger("undo"),
         _spoil_the_ledger("plan"),

@@ -10,7 +10,7 @@ import pytest
 from benchmarks.promises import doctor, errands
 from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
-from benchmarks.promises.verdicts import PROMISES
+from benchmarks.promises.verdicts import PROMISES, arrays
 from benchmarks.promises.verdicts.evidence import Evidence
 
 NAMES = (TALLY, WRITTEN, "probe.pulse", "probe.scratch")
@@ -36,6 +36,7 @@ LIES_TOLD = {
     "lost_writes_are_reported": 4,
     "old_writes_survive": 3,
     "registers_read_true": 4,
+    "counters_keep_count": 6,
     "written_cells_last": 1,
     "pipelines_clear_or_keep": 5,
     "primaries_hear_everything": 5,
@@ -110,6 +111,9 @@ def faultless_record():
         notes["statuses"].append({"rows": rows, **instant(at)})
     cells = {"0": int(received["count"].max())}
     notes["register"].append({"name": TALLY, "owner": "s0", "cells": cells, **instant(TRAFFIC_UNTIL_S + 1)})
+    counted = {"packets": cells["0"], "unreachable": [], "losses": 0}
+    notes["counter"].append({"name": TALLY, **counted, **instant(TRAFFIC_UNTIL_S + 1)})
+    notes["copies"].append({"name": TALLY, "loaded": [SWITCHES[-2:]], **instant(5)})
     problem = {"status": 404, "type": "application/problem+json", "is_problem": True}
     notes["error"].append({"path": "/", "at": 5, **problem})
     notes["unknown_key"].append({"level": "top", "status": 422, **instant(5)})
@@ -125,3 +129,9 @@ def test_a_verdict_passes_the_truth_and_finds_each_lie(name):
         with contextlib.suppress(doctor.NothingToDoctorError):
             found.append(bool(doctor.exposed(check, lie, record, set())))
     assert found == [True] * LIES_TOLD[name]
+
+
+def test_a_host_that_no_reading_showed_may_lose_counts_if_that_is_reported():
+    record = faultless_record()
+    doctor.lose_counts_between_readings(record, is_a_host=True, is_named=True)
+    assert arrays.counters_keep_count(Evidence(record)).breaches == []

@@ -17,12 +17,22 @@ def _life(seen: Evidence, name: str) -> Life:
 
 
 def _hosts(seen: Evidence, name: str, start: float, end: float) -> set[str]:
-    """Every switch that was seen to have a copy in this span, or at the readings on either side of it."""
+    """Every switch that was seen to have a copy in this span, or at the readings on either side of it.
+
+    Readings may be far apart, or of a version that is still loading. So it goes back to the last that was
+    whole, and adds the switches that were loaded for the deployment since.
+    """
     notes = seen.excuses.copies[name]
-    first, last = np.searchsorted([note["ended"] for note in notes], [start, end])
-    return {
-        host for note in notes[max(0, first - 1) : last + 1] for hosts in note["loaded"] for host in hosts
-    }
+    since = max((n["ended"] for n in notes if n["ended"] < start and all(n["loaded"])), default=-np.inf)
+    first, last = np.searchsorted([note["ended"] for note in notes], [since, end])
+    shown = {host for note in notes[first : last + 1] for hosts in note["loaded"] for host in hosts}
+    return shown | _named(seen, name, "reprogramming", since, end)
+
+
+def _named(seen: Evidence, name: str, what: str, start: float, end: float) -> set[str]:
+    """The switches in a deployment's events of this kind."""
+    events = (e for e in seen.record.notes["event"] if (e["what"], e["deployment"]) == (what, name))
+    return {switch for event in events if start < event["at_s"] < end for switch in event["switches"]}
 
 
 def _crashes(seen: Evidence, name: str, start: float, end: float) -> list[Note]:
@@ -59,10 +69,15 @@ def counters_keep_count(seen: Evidence) -> Finding:
                 is_reported = _counter_losses(seen, name, read["ended"] + REBUILT_S) > _counter_losses(
                     seen, name, since
                 )
-                if read["packets"] + written_off < least and not is_reported:
+                named = _named(seen, name, "counts_lost", since, read["ended"] + REBUILT_S)
+                is_reported &= any(named.intersection(crash["names"]) for crash in crashes)
+                is_short = read["packets"] + written_off < least
+                if is_short and not is_reported:
                     breaches.append(f"{which}, where {least} had arrived, and no loss was reported")
-                written_off = most - read["packets"] - _never_arrived(seen, serials, read["ended"])
-                written_off = max(0, written_off)
+                if is_short or is_reported:
+                    written_off = max(
+                        0, most - read["packets"] - _never_arrived(seen, serials, read["ended"])
+                    )
             elif read["packets"] + written_off < least:
                 breaches.append(f"{which}, where {least} had arrived and crashes had taken {written_off}")
                 written_off = least - read["packets"]
