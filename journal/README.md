@@ -145,7 +145,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Some programs that clone and recirculate are refused](bug-some-clones-of-later-passes-are-refused.md)
 - [Some splits turn jumbo frames away](bug-some-splits-turn-jumbo-frames-away.md)
 - [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
-- [The packet-ins that a term holds as it ends are lost](bug-a-term-ends-with-packet-ins-in-hand.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended
@@ -530,6 +529,7 @@ Some of these name a part that is still open.
 - [The end of a term denied the primary's write](bug-a-terms-end-denied-the-primarys-write.md)
 - [The end of one drain put another's switch back in service](bug-a-granted-switch-was-recalled.md)
 - [The first drop at a cut was counted late](bug-the-first-drop-at-a-cut-is-counted-late.md)
+- [The packet-ins that a term held as it ended were lost](bug-a-term-ends-with-packet-ins-in-hand.md)
 - [The packets of a row with an empty group took another row](bug-an-empty-group-fell-to-another-row.md)
 - [The page rounded keys and arguments beyond 53 bits](bug-the-page-rounded-wide-values.md)
 - [The plain split timed out sooner](bug-the-plain-split-timed-out-sooner.md)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from contextlib import closing
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -15,8 +16,11 @@ from tasuki.control.p4runtime.loans import Loan
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.control.pacing import Pace
 from tasuki.emulator.device import reads
-from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S, Origin
-from tasuki.wire.p4runtime import calls
+from tasuki.emulator.node.cpu_ports import CpuPorts
+from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S, Origin, PacketsIn
+from tasuki.forwarding.packets import record
+from tasuki.p4runtime.packets import ControllerHeader
+from tasuki.wire.p4runtime import calls, relay
 from tests.support.waiting import PATIENCE_S, until
 
 PACKET = p4r.StreamMessageResponse(packet={"payload": b"packet"})
@@ -141,7 +145,7 @@ async def test_a_loan_is_renewed_until_its_last_packet_is_sent(reader, monkeypat
     monkeypatch.setattr(loans, "RENEW_LOANS_EVERY_S", 0.001)
     monkeypatch.setattr(streams, "_pipeline_of", pipeline_of)
     monkeypatch.setattr(calls, "send", AsyncMock())
-    fleet.fetch_packets_in.return_value = [(Origin(), b"frame")]
+    fleet.fetch_packets_in.side_effect = lambda _endpoint, _id, loan, _held: (loan, [(Origin(), b"frame")])
     fleet.settle_packets_in.side_effect = lambda _, missed: told.put_nowait(missed)
     fetching = asyncio.create_task(streams._fetch_once(reader.switch, "rack"))
     async with asyncio.timeout(PATIENCE_S):
@@ -169,16 +173,64 @@ async def test_a_backlog_of_packet_ins_leaves_digests_a_bounded_room(reader, mon
     speaking.cancel()
 
 
-@pytest.mark.xfail(reason="A loan of packet-ins cannot be given back.", raises=AssertionError)
 async def test_the_packet_ins_that_a_term_holds_as_it_ends_are_not_written_off(reader, monkeypatch):
     monkeypatch.setattr(streams, "_pipeline_of", forever)
     endpoint = reader.switch.leader.fleet
-    endpoint.fetch_packets_in.return_value = [(Origin(), b"frame")]
+    endpoint.fetch_packets_in.return_value = "loan", [(Origin(), b"frame")]
     fetching = asyncio.create_task(streams._fetch_once(reader.switch, "rack"))
     await take_turns()
     fetching.cancel()
     await take_turns()
     assert not any(any(call.args[1].values()) for call in endpoint.settle_packets_in.call_args_list)
+
+
+@pytest.mark.parametrize("had", range(4))
+async def test_a_relay_gives_each_packet_in_of_a_loan_once_however_many_the_last_leader_had_sent(
+    monkeypatch, had
+):
+    """A real endpoint lends them, and each leader's stream leads to one relay."""
+    frames, counted, session = [b"a", b"b", b"c"], [], relay._Session(responses=asyncio.Queue())
+    monkeypatch.setattr(streams, "_pipeline_of", AsyncMock(return_value=Mock(packet_in=ControllerHeader({}))))
+
+    async def fetch(_endpoint, deployment, loan, held):
+        return ports.lend_again(deployment, held) or (loan, await ports.fetch(deployment, 0, loan))
+
+    async def send(_call, response):
+        await session.pass_on_once(response, response.packet.payload)
+        if is_first and session.responses.qsize() == had:
+            await forever()
+
+    async def lead() -> None:
+        asked = Mock(
+            fetch_packets_in=fetch, settle_packets_in=AsyncMock(side_effect=lambda _, it: ports.settle(it))
+        )
+        switch = Mock(controllers=Controllers(), leader=Mock(fleet=asked), found=Mock(id="app"))
+        primary = streams.Controller(switch)
+        primary.wants_confirmations = primary.was_primary = True
+        switch.controllers.arbiter.bid(primary, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
+        speaking = asyncio.create_task(primary.speak(Mock()))
+        await streams._fetch_once(switch, "rack")
+        await take_turns()
+        speaking.cancel()
+        primary.leave_the_rest(may_return=True)
+        await switch.controllers.loans["rack"]._reporting
+
+    monkeypatch.setattr(calls, "send", send)
+    with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
+        ports.put(PacketsIn("app", b"".join(record(0, frame) for frame in frames), len(frames)))
+        for is_first in (True, False):  # noqa: B007
+            await lead()
+        assert (ports.lend_again("app", ()), counted) == (None, [])
+    assert [session.responses.get_nowait() for _ in range(session.responses.qsize())] == frames
+
+
+async def test_a_controller_that_cannot_tell_what_it_has_had_is_sent_no_loan_again(reader, monkeypatch):
+    monkeypatch.setattr(streams, "_pipeline_of", AsyncMock(return_value=Mock(packet_in=ControllerHeader({}))))
+    endpoint = reader.switch.leader.fleet
+    endpoint.fetch_packets_in.return_value = "earlier", [(Origin(), b"frame")]
+    await streams._fetch_once(reader.switch, "rack")
+    await reader.switch.controllers.loans["rack"]._reporting
+    endpoint.settle_packets_in.assert_called_once_with("rack", {"earlier": 1})
 
 
 async def test_a_read_whose_caller_takes_nothing_ends_and_so_gives_up_its_turn(monkeypatch):

@@ -26,7 +26,7 @@ MOST_BYTES_IN_AN_ABSENCE = 16 << 20
 _SHORTEST_ABSENCE_S = 0.5
 _BYTES_TO_KEEP_A_PACKET = 200
 RENEW_LOANS_EVERY_S, LONGEST_LOAN_S = 0.5, 3.0
-"""What the leader has fetched counts as unread if it says nothing of it for so long."""
+"""What the leader has fetched counts as unread if it says nothing of it for so long, and has no reader."""
 
 OVER_RATE = "cpu_over_rate"
 UNREAD = "cpu_unread"
@@ -80,10 +80,10 @@ class ControllerQueue:
     def is_idle(self, now_s: float) -> bool:
         """Say whether a new queue would be the same."""
         has_all_tokens = (now_s - self._filled_s) * MOST_PPS >= MOST_WAITING
-        return has_all_tokens and not (self._waiting or self._has_a_reader(now_s))
+        return has_all_tokens and not (self._waiting or self.has_a_reader(now_s))
 
     def hear_from_leader(self, now_s: float, *, has_a_reader: bool) -> None:
-        if self._waiting and self._has_a_reader(now_s):
+        if self._waiting and self.has_a_reader(now_s):
             absent_s = now_s - max(self._fetched_s, self._waiting[0][0])
             if absent_s >= _SHORTEST_ABSENCE_S:
                 self._absent_s = min(self._absent_s + absent_s, LONGEST_ABSENCE_S)
@@ -95,7 +95,7 @@ class ControllerQueue:
         self._filled_s = now_s
         within_rate = unread = min(packets.count, int(self._tokens))
         self._tokens -= within_rate
-        room_bytes = MOST_BYTES_IN_AN_ABSENCE if self._absent_s or self._has_a_reader(now_s) else 0
+        room_bytes = MOST_BYTES_IN_AN_ABSENCE if self._absent_s or self.has_a_reader(now_s) else 0
         for _, frame in itertools.islice(split_records(packets.records), within_rate):
             if len(self._waiting) >= MOST_WAITING and self._size_bytes >= room_bytes:
                 break
@@ -110,12 +110,12 @@ class ControllerQueue:
     def expire(self, now_s: float) -> int:
         """Drop those that no controller has read in time, and say how many they were."""
         before = len(self._waiting)
-        too_old_s = -math.inf if self._has_a_reader(now_s) else now_s - LONGEST_WAIT_S - self._absent_s
+        too_old_s = -math.inf if self.has_a_reader(now_s) else now_s - LONGEST_WAIT_S - self._absent_s
         while self._waiting and self._waiting[0][0] <= too_old_s:
             self._take_one()
         return before - len(self._waiting)
 
-    def _has_a_reader(self, now_s: float) -> bool:
+    def has_a_reader(self, now_s: float) -> bool:
         return now_s < self._fetched_s + LONGEST_ABSENCE_S
 
     def _take_one(self) -> tuple[Origin, bytes]:

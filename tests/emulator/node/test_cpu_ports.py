@@ -37,11 +37,27 @@ async def test_what_a_dead_leader_had_fetched_is_counted_and_a_renewed_loan_is_n
     with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
         await lent(ports, "forgotten", 3)
         await lent(ports, "renewed", 5)
+        ports.note_unread("app")
         for _ in range(round(8 * LONGEST_LOAN_S)):
             ports.close()  # Its timer's turns are taken by hand.
             ports._expire()
             ports.settle({"renewed": None})
         assert counted == [("app", UNREAD, 3)]
+
+
+async def test_it_is_lent_again_instead_for_as_long_as_a_controller_may_return():
+    counted = []
+    with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
+        await lent(ports, "older", 1)
+        await lent(ports, "newer", 2)
+        for _ in range(round(8 * LONGEST_LOAN_S)):
+            ports.close()
+            ports._expire()
+        assert ports.lend_again("other", ()) is None
+        assert ports.lend_again("app", ()) == ("older", [(Origin(), b"frame")])
+        ports.settle({"older": 0})
+        assert ports.lend_again("app", ())[0] == "newer"
+        assert (ports.lend_again("app", {"newer"}), counted) == (None, [])
 
 
 def test_packet_outs_that_are_sent_again_are_passed_over():

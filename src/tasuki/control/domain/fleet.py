@@ -226,11 +226,16 @@ class Fleet:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
         return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
 
-    async def fetch_packets_in(self, endpoint: str, deployment: str, loan: str) -> list[tuple[Origin, bytes]]:
-        """Borrows those that are there. With none, it waits a while for one to come, and gives none."""
-        order = externs.PacketInOrder(deployment, _FETCH_WAIT_S, loan)
+    async def fetch_packets_in(
+        self, endpoint: str, deployment: str, loan: str, held: frozenset[str]
+    ) -> tuple[str, list[tuple[Origin, bytes]]]:
+        """Borrows those that are there. With none, it waits a while for one to come, and gives none.
+
+        If the loan that it gives has another name, that was lent before, and is neither settled nor `held`.
+        """
+        order = externs.PacketInOrder(deployment, _FETCH_WAIT_S, loan, held)
         return msgspec.json.decode(
-            await self._ask(endpoint, order, _FETCH_WAIT_S), type=list[tuple[Origin, bytes]]
+            await self._ask(endpoint, order, _FETCH_WAIT_S), type=tuple[str, list[tuple[Origin, bytes]]]
         )
 
     async def leave_packets_in_unread(self, endpoint: str, deployment: str) -> None:

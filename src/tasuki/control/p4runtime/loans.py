@@ -1,7 +1,8 @@
 """The packet-ins that the leader has fetched, and has yet to account for.
 
 An endpoint only lends them. It is told how many of each loan some controller has missed, and counts those.
-If it hears nothing, as when the leader has died, it counts them all.
+If it hears nothing, as when the leader has died, it lends them again with the next fetch. With no controller
+to fetch for, it counts them all.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ class Loan:
     changed: asyncio.Event
     unsent: dict[object, int] = field(default_factory=dict)
     missed: int = 0
+    is_given_back: bool = False
 
     def pass_on(self, holder: object, receivers: Sequence[object]) -> None:
         """With no receivers, the packets stay with their holder."""
@@ -39,6 +41,11 @@ class Loan:
         self.unsent[receiver] -= 1
         if not self.unsent[receiver]:
             self.write_off(receiver)
+
+    def give_back(self, holder: object) -> None:
+        """Leave it unsettled if this one has not had all of it."""
+        self.is_given_back |= holder in self.unsent
+        self.write_off(holder)
 
     def write_off(self, receiver: object) -> None:
         """Each receiver misses the last packets, so the one that misses most has missed all the others'."""
@@ -56,6 +63,14 @@ class Loans:
         self._changed = asyncio.Event()
         self._reporting: asyncio.Task[None] | None = None
 
+    def held(self) -> frozenset[str]:
+        """Name those that are not to be lent again."""
+        self._forget_those_given_back()
+        return frozenset(loan.name for loan in self._open)
+
+    def _forget_those_given_back(self) -> None:
+        self._open = [loan for loan in self._open if loan.unsent or not loan.is_given_back]
+
     def add(self, name: str, packets: int, receivers: list[object]) -> Loan:
         loan = Loan(name, self._changed, dict.fromkeys(receivers, packets), 0 if receivers else packets)
         self._open.append(loan)
@@ -71,6 +86,7 @@ class Loans:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._changed.wait(), RENEW_LOANS_EVERY_S)
             self._changed.clear()
+            self._forget_those_given_back()
             report = {loan.name: None if loan.unsent else loan.missed for loan in self._open}
             try:
                 await self._tell(report)

@@ -4,6 +4,10 @@ Packet-ins wait at the CPU port's endpoint, and are fetched only while a control
 that stops reading costs the leader a bounded queue, and what it misses is counted at the endpoint. That keeps
 them for a leader that is away, so it is told when it is the controller that does not read.
 
+Packet-ins are only lent, and those that one leader leaves unsettled are lent to the next. It cannot know
+which were sent. So a relay is told which loan each belongs to, and passes over those that it has had. Any
+other controller could get them twice, so for it they count as missed.
+
 Packet-outs are numbered. A relay is told which have been dealt with, and sends the others again to the next
 leader. The endpoint passes over a number that it has had, so each packet enters once.
 
@@ -64,6 +68,9 @@ class Controller:
         self.has_left = asyncio.Event()
         self.sender, self.next_packet, self.wants_confirmations = secrets.token_hex(16), 0, False
         """The name under which its packet-outs are numbered, the next number, and whether it is a relay."""
+        self.was_primary = False
+        """Whether it is a relay that says so of its last stream, and so knows which packet-ins that had."""
+        self._announced: Loan | None = None
         self.packets_out: asyncio.Queue[tuple[int, p4r.PacketOut | None]] = asyncio.Queue(MOST_QUEUED)
         """Each with its number. One that was rejected is None."""
         self.entrance = Origin()
@@ -104,10 +111,10 @@ class Controller:
         elif loan:
             loan.write_off(self)
 
-    def write_off_the_rest(self) -> None:
+    def leave_the_rest(self, *, may_return: bool) -> None:
         """Its stream has ended."""
         for loan in {loan for _, loan in self._responses if loan}:
-            loan.write_off(self)
+            loan.give_back(self) if may_return and self.wants_confirmations else loan.write_off(self)
 
     def tell_standing(self) -> None:
         """It is sent ahead of all that waits, and as it is by then."""
@@ -139,6 +146,9 @@ class Controller:
                 await calls.send(call, confirmation)
             elif self._responses:
                 response, loan = self._responses[0]
+                if loan and loan is not self._announced and self.wants_confirmations:
+                    self._announced = loan
+                    await calls.send(call, calls.announcement(loan.name))
                 await calls.send(call, response)
                 self._responses.popleft()
                 self._queued_bytes -= (size_bytes := response.ByteSize())
@@ -164,11 +174,12 @@ async def serve(switch: Switch, call: Call) -> None:
     sender, _, first = calls.header(call, calls.FIRST_PACKET).partition(" ")
     if first.isdecimal() and len(first) < 19 and len(sender) < 64:
         controller.sender, controller.next_packet, controller.wants_confirmations = sender, int(first), True
+        controller.was_primary = bool(calls.header(call, calls.WAS_PRIMARY))
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
     if isinstance(earlier := streams.get(key), Controller):  # Its relay has given that connection up.
         earlier.is_replaced.set()
         _leave(earlier, may_return=True)
-    streams[key] = controller
+    streams[key], will_be_repeated = controller, False
     try:
         async with asyncio.TaskGroup() as tasks:
             work = [controller.speak(call), switch.watch_access(), *(feed(controller) for feed in _FEEDS)]
@@ -179,10 +190,18 @@ async def serve(switch: Switch, call: Call) -> None:
             for helper in helpers:
                 helper.cancel()
     except ExceptionGroup as errors:
-        raise calls.first_of(errors) from None
+        error = calls.first_of(errors)
+        will_be_repeated = controller.wants_confirmations and isinstance(error, UnavailableError)
+        raise error from None
     finally:
-        _leave(controller, may_return=calls.has_lost_its_relay(call))
-        controller.write_off_the_rest()
+        may_return = (
+            will_be_repeated
+            or controller.is_replaced.is_set()
+            or calls.has_lost_its_relay(call)
+            or switch.controllers.were_cut_off(time.monotonic())
+        )
+        _leave(controller, may_return=may_return)
+        controller.leave_the_rest(may_return=may_return)
         if streams.get(key) is controller:
             del streams[key]
 
@@ -247,10 +266,9 @@ async def _give_up_on_earlier_primaries(controller: Controller) -> None:
 
 
 def _leave(controller: Controller, *, may_return: bool) -> None:
-    controllers, now_s = controller.switch.controllers, time.monotonic()
-    may_return = may_return or controllers.were_cut_off(now_s)
+    controllers = controller.switch.controllers
     if may_return and controllers.arbiter.is_primary(controller):
-        controllers.awaited_until_s = now_s + RETURN_WITHIN_S
+        controllers.awaited_until_s = time.monotonic() + RETURN_WITHIN_S
     _tell(controllers.arbiter.leave(controller, may_return=may_return))
     controller.has_left.set()
 
@@ -427,15 +445,15 @@ def _say_unread_if_the_term_lasts(switch: Switch, endpoint: str) -> None:
 
 async def _fetch_once(switch: Switch, endpoint: str) -> None:
     fleet, name = switch.leader.fleet, secrets.token_hex(8)
+    loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
     try:
-        frames = await fleet.fetch_packets_in(endpoint, switch.found.id, name)
+        lent_as, frames = await fleet.fetch_packets_in(endpoint, switch.found.id, name, loans.held())
     except (ConflictError, NotFoundError, UnavailableError):
         await asyncio.sleep(_RETRY_AFTER_S)
         return
     if not frames:
         return
-    loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
-    loan = loans.add(name, len(frames), [_THE_LEADER])  # It is renewed while their headers are worked out.
+    loan = loans.add(lent_as, len(frames), [_THE_LEADER])  # It is renewed while headers are worked out.
     try:
         headers = {origin: (await _pipeline_of(switch, origin)).packet_in for origin in dict(frames)}
         responses, pace = [], Pace()
@@ -445,9 +463,12 @@ async def _fetch_once(switch: Switch, endpoint: str) -> None:
         receivers = _receivers(switch)
         loan.pass_on(_THE_LEADER, receivers)
         for receiver in receivers:
-            receiver.offer(responses, loan)
+            if lent_as == name or receiver.was_primary:
+                receiver.offer(responses, loan)
+            else:
+                loan.write_off(receiver)
     finally:
-        loan.write_off(_THE_LEADER)
+        loan.give_back(_THE_LEADER)
 
 
 # What every role's primary gets

@@ -87,8 +87,10 @@ async def _packets_in(
     device: Device, order: externs.PacketInOrder | externs.UnreadOrder | externs.SettleOrder
 ) -> bytes:
     match order:
-        case externs.PacketInOrder(deployment, wait_s, loan):
-            return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s, loan))
+        case externs.PacketInOrder(deployment, wait_s, loan, held):
+            ports = device.node.cpu_ports
+            lent = ports.lend_again(deployment, held) or (loan, await ports.fetch(deployment, wait_s, loan))
+            return msgspec.json.encode(lent)
         case externs.UnreadOrder(deployment):
             device.node.cpu_ports.note_unread(deployment)
         case externs.SettleOrder(missed):

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 
 from cachetools import LRUCache
@@ -31,7 +31,7 @@ class _Loan:
     """Packet-ins that the leader has fetched. Silence counts only while this process runs."""
 
     deployment: str
-    packets: int
+    frames: list[tuple[Origin, bytes]]
     silent_s: float = 0.0
 
 
@@ -70,17 +70,25 @@ class CpuPorts:
             enter(fresh)
             next_numbers[sender] = max(frames) + 1
 
+    def lend_again(
+        self, deployment: str, held: Container[str]
+    ) -> tuple[str, list[tuple[Origin, bytes]]] | None:
+        """Return the name and the frames of the oldest open loan that the leader does not hold."""
+        for name, loan in self._loans.items():
+            if loan.deployment == deployment and name not in held:
+                loan.silent_s = 0.0
+                self._note_reader(deployment)
+                return name, loan.frames
+        return None
+
     async def fetch(self, deployment: str, wait_s: float, loan: str) -> list[tuple[Origin, bytes]]:
         """Lend the oldest frames. If none is there, return none as soon as one comes, or after `wait_s`.
 
         A fetch that has waited takes nothing, since the stream that it was for may have ended meanwhile.
         """
-        queue = self._queues.setdefault(deployment, ControllerQueue(now_s := time.monotonic()))
-        queue.hear_from_leader(now_s, has_a_reader=True)
-        self._expire_later()
-        if queue:
+        if queue := self._note_reader(deployment):
             frames = queue.take(_MOST_IN_A_FETCH)
-            self._loans[loan] = _Loan(deployment, len(frames))
+            self._loans[loan] = _Loan(deployment, frames)
             return frames
         arrival = self._arrivals.setdefault(deployment, asyncio.Event())
         with contextlib.suppress(TimeoutError):
@@ -102,6 +110,12 @@ class CpuPorts:
             if packets:
                 self._count_drops(loan.deployment, UNREAD, packets)
 
+    def _note_reader(self, deployment: str) -> ControllerQueue:
+        queue = self._queues.setdefault(deployment, ControllerQueue(now_s := time.monotonic()))
+        queue.hear_from_leader(now_s, has_a_reader=True)
+        self._expire_later()
+        return queue
+
     def _expire_later(self) -> None:
         if (self._queues or self._loans) and not self._next_expiry:
             self._next_expiry = asyncio.get_running_loop().call_later(_EXPIRE_EVERY_S, self._expire)
@@ -113,7 +127,9 @@ class CpuPorts:
                 self._count_drops(deployment, UNREAD, dropped)
             if queue.is_idle(now_s):
                 del self._queues[deployment]
-        for loan in self._loans.values():
+        awaited = {deployment for deployment, queue in self._queues.items() if queue.has_a_reader(now_s)}
+        for name, loan in list(self._loans.items()):
             loan.silent_s += _EXPIRE_EVERY_S
-        self.settle({name: it.packets for name, it in self._loans.items() if it.silent_s >= LONGEST_LOAN_S})
+            if loan.silent_s >= LONGEST_LOAN_S and loan.deployment not in awaited:
+                self.settle({name: len(loan.frames)})
         self._expire_later()

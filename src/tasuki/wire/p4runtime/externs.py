@@ -242,11 +242,15 @@ class SampleOrder(_Query, frozen=True):
 
 
 class PacketInOrder(_Query, frozen=True):
-    """Borrows the frames that have left by a deployment's CPU port, as soon as there are any."""
+    """Borrows the frames that have left by a deployment's CPU port, as soon as there are any.
+
+    The answer has the loan's name and its frames. An open loan that is not `held` is lent again first.
+    """
 
     deployment: str
     wait_s: float
     loan: str
+    held: frozenset[str] = frozenset()
 
 
 class UnreadOrder(_Query, frozen=True):

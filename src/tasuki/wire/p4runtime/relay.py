@@ -4,7 +4,7 @@ A call whose outcome is unknown is made again under the same idempotency key, so
 stream is opened again with its last bid, and with the highest election id that it had been told of, so a
 backup that reaches the new leader first is still a backup. Calls wait until the streams are back, since a
 write from a controller that has not yet bid would be refused. Packet-outs are kept until a leader confirms
-them, and are sent again to the next one.
+them, and are sent again to the next one. Packet-ins that the next one sends again are passed over.
 
 A leader keeps the place of a primary whose stream ends with its relay's connection, since that may have been
 cut. So when a controller has really left, its relay ends the streams first, and the connection after them.
@@ -20,6 +20,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapp
 from dataclasses import dataclass, field
 from functools import partial
 
+from cachetools import LRUCache
 from finsy.proto import p4r
 from grpclib.client import Stream
 from grpclib.const import Status
@@ -42,6 +43,7 @@ TAKE_LEAVE_WITHIN_S = 1.0
 _RETRY_AFTER_S = 0.1
 _MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
 _LONGEST_UNREAD_S = 2.0
+_REMEMBERED_LOANS = 512
 
 Metadata = Mapping[str, str]
 
@@ -101,6 +103,8 @@ class _Session:
 
     `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before those.
     `unread_since_s` is set while a message waits for the controller to read those before it.
+    `packets_had` counts the packet-ins that it has been given of each of the latest loans, and
+    `packets_heard` those that have come since the present `loan` was announced.
     """
 
     bid: bytes | None = None
@@ -116,6 +120,9 @@ class _Session:
     unread_since_s: float | None = None
     answered_bids: int = 0
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
+    loan: bytes | None = None
+    packets_heard: int = 0
+    packets_had: LRUCache[bytes, int] = field(default_factory=lambda: LRUCache(_REMEMBERED_LOANS))
 
     def confirm(self, next_packet: int) -> None:
         while self.unconfirmed and self.first_unconfirmed < next_packet:
@@ -143,6 +150,18 @@ class _Session:
             await self.responses.put(response)
         finally:
             self.unread_since_s = None
+
+    async def pass_on_once(self, response: p4r.StreamMessageResponse, encoded: bytes) -> None:
+        """Pass on what is meant for the controller, but for a packet-in that it has had."""
+        if (loan := calls.announced_in(response)) is not None:
+            self.loan, self.packets_heard = loan, 0
+        elif self.loan is None or not response.HasField("packet"):
+            await self.pass_on(encoded)
+        else:
+            self.packets_heard += 1
+            if self.packets_heard > self.packets_had.get(self.loan, 0):
+                await self.pass_on(encoded)
+                self.packets_had[self.loan] = self.packets_heard
 
     async def _wait_for_room(self) -> None:
         """Wait until another packet-out can be kept.
@@ -292,6 +311,9 @@ class Relay:
         metadata = {**metadata, calls.FIRST_PACKET: f"{session.name} {session.first_unconfirmed}"}
         if session.standing and (highest := election_id_of(session.standing)) is not None:
             metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(highest)}
+        if session.standing and session.standing.status.code == Status.OK.value:
+            metadata = {**metadata, calls.WAS_PRIMARY: "1"}
+        session.loan = None
         try:
             async with self._at_leader(metadata) as leader, leader.call(service.STREAM, metadata) as upstream:
                 await upstream.send_request()
@@ -440,7 +462,7 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
                     session.is_in_place.set()
                     if not is_news:
                         continue
-                await session.pass_on(encoded)
+                await session.pass_on_once(response, encoded)
             for helper in helpers:
                 helper.cancel()
     except ExceptionGroup as errors:
