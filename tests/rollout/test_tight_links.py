@@ -12,6 +12,7 @@ from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, is_live, progress
 from tests.rollout.test_schedules import with_a_large
+from tests.rollout.test_stops import restore
 from tests.simulator import needless
 from tests.simulator.promises import BrokenPromiseError
 
@@ -51,6 +52,20 @@ def test_such_a_spare_is_loaded_as_soon_as_the_other_copy_dies():
     cluster.wait(10)
     cluster.wiring.kill("y")
     cluster.until(lambda: cluster.leader.state.current("b").hosts == (("m",),), within_s=3)
+
+
+def test_a_restore_loads_a_copy_on_a_switch_whose_drain_is_blocked_before_routes_cross_it():
+    cluster = Scenario(fabric("wg9 gm9 me9 gs3 st3 te3 gz9 zy9 ym9", "zym", from_rack="w", to_rack="e"))
+    deploy_on(cluster, "a", "z", blocks=9)
+    cluster.deploy("b", "x", blocks=9)
+    cluster.change(intent.request_maintenance, "m", ("m",), "operator", allow_drops=False)
+    cluster.until(lambda: progress(cluster).state == "blocked")
+    cluster.nodes_failed = True
+    restore(cluster)
+    cluster.wait(5)
+    assert progress(cluster).state == "blocked"
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.settle()
 
 
 def slow_down(cluster: Scenario, switch: str, neighbour: str) -> None:

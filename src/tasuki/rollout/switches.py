@@ -241,6 +241,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     state, wanted = situation.state, wanted_segments(situation.state)
     _end_recalls(situation, wanted)
     _recall_for_edits(situation)
+    _recall_before_first_routes(situation)
     maintained = state.under_maintenance()
     lacking = [switch for switch in _all_that_lack(situation, wanted) if switch not in maintained]
     for switch in state.nodes.blocked:
@@ -312,6 +313,22 @@ def _recall_for_edits(situation: Situation) -> None:
             is_needed = is_staying or (state.awaits_flip(deployment) and switch in coming.switches)
             if is_needed and segment.id not in situation.loaded(switch):
                 message = f"It must first be loaded for version {coming.version} of {deployment.name}."
+                situation.update_node(switch, recalled=(Reason("rollout", message),), blocked=())
+                situation.memory.drains.pop(switch, None)
+
+
+def _recall_before_first_routes(situation: Situation) -> None:
+    """Have the copies that a restore has emptied loaded on switches under maintenance too.
+
+    Those stay in service until their copies have moved, and once routes cross them they may never be free.
+    """
+    state = situation.state
+    for deployment in filter(state.lacks_routes, state.deployments.values()) if state.maintenance else ():
+        staying = set(filter(situation.in_service, state.under_maintenance() - state.may_drop()))
+        for switch, segment in wanted_by(state.release(deployment.serving), state.next_release(deployment)):
+            is_lacking = switch in staying and segment.id not in situation.loaded(switch)
+            if is_lacking and _is_empty(situation, switch):
+                message = f"It must first be loaded for {deployment.name}."
                 situation.update_node(switch, recalled=(Reason("rollout", message),), blocked=())
                 situation.memory.drains.pop(switch, None)
 
