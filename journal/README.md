@@ -152,6 +152,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 Some of these name a part that is still open.
 
 - [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
+- [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
 - [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)

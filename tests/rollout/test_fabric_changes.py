@@ -8,7 +8,7 @@ import pytest
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent, maintenance_progress, reconciler
-from tasuki.rollout.hardware import changes, restarts, trial
+from tasuki.rollout.hardware import changes, machines, restarts, trial
 from tasuki.rollout.hardware.records import RESTART, Machine, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
 from tasuki.rollout.jobs import run_here
@@ -400,3 +400,22 @@ def test_a_paused_version_that_takes_the_room_of_the_last_gets_no_model_refused(
     cluster.change(intent.pause, "a", "tenant", paused=False)
     cluster.until(lambda: cluster.deployment("a").live_version == 2)
     cluster.expect_nothing_lost()
+
+
+def test_a_blocked_change_holds_up_no_restart_of_the_control_plane():
+    """A rotation of secrets needs those. The machine's switch, whose model is outdated, still waits."""
+    cluster = Refit(small_clos(racks=1, spines=1))
+    cluster.deploy("a", "a")
+    retired, failed = sorted(name for name in cluster.fabric.switches if "spine" in name)
+    assert not cluster.ask_for(without(cluster.fabric, retired)).reasons
+    cluster.fail_node(failed, "kill", 1000)
+    cluster.wait(5)
+    outdated = {"pod0-agg0": cluster.leader.state.node("pod0-agg0").boot}
+
+    cluster.change(machines.hear, "z", machines.Report(THIS_SOFTWARE, 0, outdated | {"store-0": "old"}))
+    cluster.wait(2)
+    assert cluster.leader.state.topology.change.step is Step.MOVING
+    assert machines.orders(cluster.situation, "z") == {"store-0": "old"}
+    assert not restarts.due(cluster.situation)
+    cluster.change(machines.hear, "z", machines.Report(THIS_SOFTWARE, 0, outdated))
+    cluster.until(lambda: not cluster.leader.state.machines["z"].has_turn, within_s=2)

@@ -3,7 +3,8 @@
 A supervisor says which of its processes are *outdated*: they run an earlier Tasuki than it does, or an
 earlier model of switch. The leader says when each may restart. One machine has the turn at a time. Its
 switches go first, each once it is empty, then its part of the control plane, and last its endpoints, which
-cannot be drained. An order names a boot, so it does no harm if it is late or repeated.
+cannot be drained. A change of the fabric may hold its nodes back, but never its control plane.
+An order names a boot, so it does no harm if it is late or repeated.
 """
 
 from collections.abc import Mapping
@@ -78,7 +79,7 @@ def orders(situation: Situation, name: str) -> dict[str, str]:
     if machine is None:
         return {}
     ordered = {node: each.boot for node, each in situation.state.nodes.restarting.items()}
-    if machine.has_turn and not _outdated_switches(situation, machine):
+    if machine.has_turn and not _due_switches(situation, machine):
         ordered |= _outdated_control(situation, machine)
     return ordered
 
@@ -92,15 +93,15 @@ def advance(situation: Situation) -> None:
         _give_turn(situation)
         return
     machine = state.machines[name]
+    if not restarts.may_restart(state, machine):
+        if not _outdated_control(situation, machine):
+            state.machines[name] = replace(machine, has_turn=False)
+        return
     restarts.advance(situation)
     is_settled = _has_settled(situation, machine)
-    if (
-        is_settled
-        and not _outdated_switches(situation, machine)
-        and not _outdated_control(situation, machine)
-    ):
+    if is_settled and not _due_switches(situation, machine) and not _outdated_control(situation, machine):
         restarts.restart_racks(situation, machine)
-    if not restarts.may_restart(state, machine) or (is_settled and not machine.outdated):
+    if is_settled and not machine.outdated:
         state.machines[name] = replace(machine, has_turn=False, is_upgrading=False)
         if machine.is_upgrading:
             message = f"Machine {name} runs Tasuki {machine.software.version}."
@@ -110,7 +111,8 @@ def advance(situation: Situation) -> None:
 def _give_turn(situation: Situation) -> None:
     state = situation.state
     for name, machine in sorted(state.machines.items()):
-        if (machine.outdated or machine.is_upgrading) and restarts.may_restart(state, machine):
+        may_begin = restarts.may_restart(state, machine) or _outdated_control(situation, machine)
+        if (machine.outdated or machine.is_upgrading) and may_begin:
             state.machines[name] = replace(machine, has_turn=True)
             situation.record(
                 "restarting", f"Machine {name} begins to restart {len(machine.outdated)} processes."
@@ -118,7 +120,9 @@ def _give_turn(situation: Situation) -> None:
             return
 
 
-def _outdated_switches(situation: Situation, machine: Machine) -> list[str]:
+def _due_switches(situation: Situation, machine: Machine) -> list[str]:
+    if not restarts.may_restart(situation.state, machine):
+        return []
     return [name for name in machine.outdated if name in situation.fabric.switches]
 
 
@@ -144,7 +148,7 @@ def waiting_for(situation: Situation, name: str) -> str | None:
     if not machine.has_turn:
         ahead = [other for other, each in machines.items() if each.has_turn]
         return f"machine {ahead[0]} to finish" if ahead else "its turn"
-    if switches := _outdated_switches(situation, machine):
+    if switches := _due_switches(situation, machine):
         return f"{len(switches)} of its switches to be drained and restarted"
     if control := _outdated_control(situation, machine):
         return f"{', '.join(sorted(control))} to restart"

@@ -21,7 +21,7 @@ from tasuki.rollout.state import Maintenance, Stage, State
 
 
 def may_restart(state: State, machine: Machine) -> bool:
-    """A switch's model changes only once all that it holds fits the new one."""
+    """Say whether its nodes may. A switch's model changes only once all that it holds fits the new one."""
     change = state.topology.change if state.topology else None
     return machine.is_upgrading or change is None or change.step is Step.RESTARTING
 
@@ -30,7 +30,8 @@ def due(situation: Situation) -> list[str]:
     """List the switches that are to be drained for a restart."""
     switches = []
     for machine in situation.state.machines.values():
-        for name, boot in machine.outdated.items() if machine.has_turn else ():
+        may_go = machine.has_turn and may_restart(situation.state, machine)
+        for name, boot in machine.outdated.items() if may_go else ():
             node = situation.state.node(name)
             if name in situation.fabric.switches and node.boot == boot and not node.is_restarting:
                 switches.append(name)

@@ -1,0 +1,13 @@
+# A blocked change of the fabric held a rotation up
+
+**Seen.** By a tester of the operator's tools. A change that retired one spine was blocked by the other's failure. `tasuki cluster rotate` then gave up
+after 180 s, and the old token went on working.
+
+**Cause.** No machine got its turn while a change was moving copies. That is for switches' models, but it also held back the store members and
+orchestrators that restart for their certificates.
+
+**Fix.** A machine with such processes gets its turn for those alone. Its switches and racks wait as before.
+
+**Test.** `test_a_blocked_change_holds_up_no_restart_of_the_control_plane` in `tests/rollout/test_fabric_changes.py`.
+
+**Cost.** None.
