@@ -110,21 +110,22 @@ def test_one_machine_is_upgraded_and_goes_back_with_no_loss(tmp_path):
         stream.expect_nothing_lost()
 
 
-@pytest.mark.parametrize("pod", ["pod0", "pod1"], ids=["sending", "receiving"])
+@pytest.mark.parametrize("only", [["pod0"], ["pod1"], ["pod0", "pod1"]], ids=["sending", "receiving", "both"])
 def test_a_racks_only_switch_restarts_once_the_operator_allows_drops_and_its_registers_move_first(
-    tmp_path, pod
+    tmp_path, only
 ):
     state, new = tmp_path / "run", Version(tmp_path, "99.0")
+    leaves = [f"{pod}-leaf0" for pod in only]
     with (
-        running_cluster(without(pods(2), f"{pod}-leaf1"), state) as cluster,
+        running_cluster(without(pods(2), *(f"{pod}-leaf1" for pod in only)), state) as cluster,
         patient_client(cluster) as client,
         closing(Stream(client, "across", 10, ("pod0-rack0", "pod1-rack0"))) as stream,
     ):
         code, printed = new.run("upgrade", "--state", state)
-        assert (code, f"{pod}-leaf0" in printed) == (3, True)
+        assert (code, any(leaf in printed for leaf in leaves)) == (3, True)
         assert client.deployment("across").drops == {}
 
-        client.drain("leave", api.MaintenanceRequest(switches=[f"{pod}-leaf0"], allow_drops=True))
+        client.drain("leave", api.MaintenanceRequest(switches=leaves, allow_drops=True))
         eventually(lambda: not client.cluster().upgrading)
         assert all(new.runs(process.pid) for process in cluster.processes().values())
         client.undrain("leave")
