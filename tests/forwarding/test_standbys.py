@@ -395,33 +395,55 @@ def test_excess_is_shed_unrun_only_while_writes_fill_the_route_to_the_standby(is
         tick_with_a_slow_route(scene, in_flight, 4)
     for _ in range(3 * OVERDUE_TICKS):
         tick_with_a_slow_route(scene, in_flight, 4)
-    assert (len(scene.delivered), scene.counts("tenant").get("over_demand", 0)) == (4 - is_full, is_full)
+    shed = {"over_demand": 1} if is_full else {}
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 4 - is_full, **shed}
+    assert len(scene.delivered) == 4 - is_full
     assert not scene.nodes["b"].needs_tick
     send_past_the_route(scene, EXCESS)
     scene.run()
     assert len(scene.delivered) == 5 - is_full
 
 
-def test_so_it_is_while_they_fill_a_later_link_of_that_route():
-    scene, in_flight = Scene(stateful(1, "b", between="c")), deque()
-    scene.nodes["c"].recable(square(mbps=1e-5).cabling("c"))
-    send(scene, 1)  # Its receipt tells the owner of that link, as the first of all would have.
+class SceneWithASlowRelay(Scene):
+    def prepare(self, routes):
+        self.nodes["c"].recable(square(mbps=1e-5).cabling("c"))
+        super().prepare(routes)
+
+
+@pytest.mark.parametrize("was_fast", [False, True])
+def test_so_it_is_while_they_fill_a_later_link_of_that_route(was_fast):
+    scene, in_flight = (Scene if was_fast else SceneWithASlowRelay)(stateful(1, "b", between="c")), deque()
+    if was_fast:
+        scene.nodes["c"].recable(square(mbps=1e-5).cabling("c"))
+        send(scene, 1)  # Its receipt tells the owner of the change.
     for mark in (0, 0, 0, EXCESS):
         send_past_the_route(scene, mark)
         tick_with_a_slow_route(scene, in_flight, 4, ("c", "d"))
     assert scene.counts("tenant").get("over_demand") == 1
 
 
-def test_a_standby_whose_take_over_was_given_up_gets_the_cells_whole_although_its_stamp_is_higher():
-    scene = Scene(stateful(1, "b"))
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_whose_take_over_was_given_up_gets_the_cells_whole_although_its_stamp_is_higher(
+    seed, monkeypatch
+):
+    scene = Scene(stateful(1, "b"), seed)
     send(scene, 10)
     fence(scene, "b")
     send(scene, 10)
     wake(scene, "b")
     scene.prepare(third := stateful(3, "b"))
+    cells, copies = scene.nodes["b"].cells(COUNT.id), []
+    assert scene.nodes["d"].cells(COUNT.id).values != cells.values
+    snapshot = cells.snapshot
+    monkeypatch.setattr(cells, "snapshot", lambda: copies.append(1) or snapshot())
     scene.commit("west", "tenant", (1, 2, third["west"].generation))
-    scene.run()
-    assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
+    scene.run(scene.rng)
+    assert scene.nodes["d"].cells(COUNT.id).values == cells.values
+    send(scene, 10)
+    assert len(copies) == 1
+    assert scene.progress(3)["d"].confirmed == {COUNT.id}
+    assert scene.nodes["d"].cells(COUNT.id).values == cells.values
+    assert len(scene.delivered) == scene.sent
 
 
 @pytest.mark.parametrize("seed", SEEDS)
