@@ -124,7 +124,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)
-- [A woken rack's backlog can be passed](bug-a-woken-racks-backlog-was-divided.md)
 - [A write that a switch cannot apply pins its deployment to its hosts](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
 - [An edit gives a new row the buckets of its deleted namesake](bug-an-edit-gives-a-new-row-its-namesakes-buckets.md)
@@ -410,6 +409,7 @@ Some of these name a part that is still open.
 - [An empty switch was taken although its twin had died](bug-an-empty-switch-was-taken-though-its-twin-had-died.md)
 - [An etcd member whose database was cut short could send no snapshot](bug-a-shortened-etcd-database-sent-no-snapshot.md)
 - [An idle node that fell silent stopped edits, drains, writes and counts](bug-an-idle-silent-node-stopped-everything.md)
+- [A woken rack's backlog was passed](bug-a-woken-racks-backlog-was-divided.md)
 - [An idle rack's death counted delivered packets as lost](bug-an-idle-racks-death-counted-delivered-packets.md)
 - [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)
 - [An old split outlived its mending](bug-an-old-split-outlived-its-mending.md)

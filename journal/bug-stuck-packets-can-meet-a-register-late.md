@@ -20,7 +20,6 @@ reordered a flow at its register, and none of 1 to 5.8 s does now.
   It also passes those that a standby has buffered unrun.
 - A rack that is invited waits for nothing, so packets that its switches have kept for it come after later ones. They have met their registers in order. To wait would cost it
   2 s at each return with no leader, and keep no order then. The promise check found this, and `test_new_routes_do_not_pass_the_packets_that_wait_for_a_paused_rack` shows it.
-- Once in 37 pauses of a sending rack, the promise check saw one new packet pass that rack's own backlog as it woke to new routes. That is untraced, and has no test.
 - Each wait ends after 2 s. Stuck packets outlast it if there is no leader, or their switch is out of its reach, or they wait for a switch that is being reprogrammed.
   So they do if an owner has waited for them in a flip and the next routes have no way for them either.
 

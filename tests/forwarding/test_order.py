@@ -380,6 +380,92 @@ def test_a_turn_of_a_backlog_that_comes_back_from_a_dead_link_stays_ahead_of_the
     assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
 
 
+def by(generation: int, *groups: str):
+    """Each group of the port lists its leaves. The owner is b."""
+    graph = Graph(generation, registers=(COUNT,))
+    run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    hops = {leaf: graph.add(leaf, Forward(), {0: (run,)}) for leaf in dict.fromkeys("".join(groups))}
+    of_groups = {index: tuple(hops[leaf] for leaf in leaves) for index, leaves in enumerate(groups)}
+    graph.add("west", Ingress(1, (1.0, 0.0)[: len(groups)]), of_groups)
+    return graph.routes()
+
+
+def commit_in_one_turn(scene: Scene, *generations: int) -> None:
+    scene.nodes["west"].commit("tenant", generations)
+    scene.nodes["west"].advance()
+
+
+def with_a_backlog_and_new_routes(second) -> Scene:
+    """The new `Ingress` has taken the first turn of the backlog, which waits for its link."""
+    scene = Scene(by(1, "ac"))
+    cut_off_and_buffer(scene, 3 * TURN_PACKETS)
+    scene.prepare(second)
+    commit_in_one_turn(scene, 1, 2)
+    return scene
+
+
+def kept_its_order(scene: Scene) -> bool:
+    for _ in range(8):
+        retry(scene)
+        scene.tick_all()
+    return [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+
+
+def test_new_packets_do_not_pass_a_backlog_when_a_third_ingress_has_no_hop_yet():
+    scene, waiting = with_a_backlog_and_new_routes(by(2, "ac")), Graph(3)
+    waiting.add("west", Ingress(1, (1.0,)), {0: ()})
+    scene.nodes["west"].install(replace(waiting.routes()["west"], waits=((0, 0),)))
+    enter(scene, 40)
+    commit_in_one_turn(scene, 1, 2, 3)
+    let_them_go_while_more_come(scene)
+    scene.prepare(by(4, "ac"))
+    scene.commit("west", "tenant", (1, 2, 3, 4))
+    assert kept_its_order(scene)
+
+
+def test_nor_when_the_new_ingress_has_a_hop_for_only_some_of_its_groups():
+    scene = Scene(by(1, "ac"))
+    cut_off_and_buffer(scene, 3 * TURN_PACKETS)
+    scene.prepare(by(2, "a", "c"))
+    scene.cut("west", "c")
+    commit_in_one_turn(scene, 1, 2)
+    let_them_go_while_more_come(scene)
+    assert kept_its_order(scene)
+
+
+def test_a_turn_that_has_come_back_stays_ahead_of_the_rest_in_a_third_generation():
+    scene = with_a_backlog_and_new_routes(by(2, "a"))
+    scene.nodes["west"].end_session("a")
+    scene.nodes["a"].end_session("west")
+    scene.prepare(by(3, "c"))
+    scene.commit("west", "tenant", (1, 2, 3))
+    assert kept_its_order(scene)
+
+
+def queued_for_a_silent_leaf_in_a_flip(first, second, *, other_is_down: bool = False) -> Scene:
+    scene = Scene(first)
+    scene.prepare(second)
+    scene.paused.add("a")
+    if other_is_down:
+        scene.cut("west", "c")
+    scene.send("west", VNI, frame(0, 0))
+    scene.commit("west", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 1))
+    scene.sent = 2
+    return scene
+
+
+@pytest.mark.parametrize("other_returns", [False, True])
+def test_what_a_dead_link_gives_back_to_two_generations_keeps_its_order(other_returns):
+    scene = queued_for_a_silent_leaf_in_a_flip(by(1, "ac"), by(2, "ac"), other_is_down=True)
+    if other_returns:
+        scene.retry("west")
+        scene.run()
+    scene.cut("west", "a")
+    scene.resume("a")
+    assert kept_its_order(scene)
+
+
 def through(leaf: str, generation: int) -> Graph:
     """The owner is b."""
     graph = Graph(generation, registers=(COUNT,))

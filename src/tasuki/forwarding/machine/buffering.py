@@ -2,11 +2,15 @@
 
 No clock runs here. A node cannot tell whether a packet has a path, so it gives one up only for lack of room,
 or when a leader orders a sweep. With no leader, packets wait for one.
+
+A port's packets can wait at the entries of several generations at once. They form one line all the same,
+since each lot has a `Position` in it, and each place keeps its lots in that order.
 """
 
+import bisect
 import heapq
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.generation import Vertex
@@ -30,10 +34,20 @@ class NoRoute(NamedTuple):
     group: int
 
 
+class Position(NamedTuple):
+    """Packets with a lower one are earlier. `generation` is the last whose `Ingress` has taken them on.
+
+    Those that it had sent, and that a dead link has given back, have a negative `serial`.
+    """
+
+    generation: int
+    serial: int
+
+
 class _Lot(NamedTuple):
     number: int
     batch: Batch
-    has_come_back: bool = False
+    position: Position
 
 
 class _Sweep(NamedTuple):
@@ -49,7 +63,7 @@ class PacketBuffer:
     def __init__(self) -> None:
         self.news = False
         self._lots: dict[NoRoute, deque[_Lot]] = {}
-        self._newest_lot = 0
+        self._newest_lot = self._serial = 0
         self._sweeps: dict[str, _Sweep] = {}
         self._bytes: Counter[str] = Counter()
 
@@ -59,27 +73,25 @@ class PacketBuffer:
     def places(self) -> list[NoRoute]:
         return list(self._lots)
 
-    def oldest_lot(self, end: NoRoute) -> int:
-        """A number that is lower for the place whose first packets have waited longer."""
-        return self._lots[end][0].number
-
-    def has_come_back(self, end: NoRoute) -> bool:
-        """Whether a place's first packets had been sent on already, and so are older than the others."""
-        return end in self._lots and self._lots[end][0].has_come_back
+    def position(self, end: NoRoute) -> Position:
+        """Says where a place's first packets stand in line."""
+        return self._lots[end][0].position
 
     def places_of(self, vertex: Vertex) -> list[NoRoute]:
         """The groups of an entry at which packets are buffered."""
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
         return [NoRoute(vertex, group) for group in groups]
 
-    def put(self, end: NoRoute, batch: Batch) -> bool:
-        """Says whether there was room."""
-        deployment = end.vertex.generation.routes.deployment
-        if not has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES):
+    def put(self, end: NoRoute, batch: Batch, position: Position | None = None) -> bool:
+        """Says whether there was room. Packets that have waited elsewhere keep their `position`."""
+        if not self._make_room(end, batch):
             return False
-        self._bytes[deployment] += batch.frame_bytes
         self._newest_lot += 1
-        self._open(end).append(_Lot(self._newest_lot, batch))
+        lot = _Lot(self._newest_lot, batch, position or self._next_position(end.vertex.entered_in))
+        if position:
+            bisect.insort(self._open(end), lot, key=lambda each: each.position)
+        else:
+            self._open(end).append(lot)
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
@@ -88,15 +100,28 @@ class PacketBuffer:
             return False
         lots = self._lots[end]
         number = lots[0].number
-        lots.appendleft(_Lot(number, lots.pop().batch, has_come_back=True))
+        lots.appendleft(_Lot(number, lots.pop().batch, Position(end.vertex.entered_in, -self._serial)))
         return True
+
+    def line_up(self, places: Collection[NoRoute], generation: int) -> None:
+        """Gives these packets to a generation, in the order that they have.
+
+        So whatever comes back of those that it sends is ahead of the rest, wherever that waits.
+        """
+        if all(self.position(place).generation >= generation for place in places):
+            return
+        lots = [(lot, place) for place in places for lot in self._lots[place]]
+        for place in places:
+            self._lots[place].clear()
+        for lot, place in sorted(lots, key=lambda each: each[0].position):
+            self._lots[place].append(_Lot(lot.number, lot.batch, self._next_position(generation)))
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
         """Says how many packets there were. They gain no time by it, and stay ahead of later ones."""
         if end not in self._lots:
             return 0
         lots = self._close(end)
-        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.number))
+        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.position))
         return sum(lot.batch.packets for lot in lots)
 
     def take(self, end: NoRoute) -> Batch:
@@ -127,6 +152,17 @@ class PacketBuffer:
     def forget(self, deployment: str) -> None:
         self._sweeps.pop(deployment, None)
         self._bytes = +self._bytes
+
+    def _make_room(self, end: NoRoute, batch: Batch) -> bool:
+        deployment = end.vertex.generation.routes.deployment
+        if not has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES):
+            return False
+        self._bytes[deployment] += batch.frame_bytes
+        return True
+
+    def _next_position(self, generation: int) -> Position:
+        self._serial += 1
+        return Position(generation, self._serial)
 
     def _open(self, end: NoRoute) -> deque[_Lot]:
         if end not in self._lots:

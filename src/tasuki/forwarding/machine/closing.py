@@ -375,10 +375,10 @@ class Closing:
         if not vertex.holding:
             self.order_wait_ticks.pop(vertex, None)
         self._refuse_while_stuck(vertex)
-        if self._awaits_resumers(vertex) or self._traffic.keeps_backlog_for_a_flush(vertex):
+        if self._awaits_resumers(vertex) or self._keeps_backlog_for_a_flush(vertex):
             return
-        is_entrance = isinstance(vertex.entry.action, Ingress)
-        if is_entrance and vertex not in self.releasing and self._traffic.take_backlog(vertex):
+        is_entrance = isinstance(vertex.entry.action, Ingress) and vertex not in self.releasing
+        if is_entrance and self._traffic.take_backlog(vertex, self._backlog_of(vertex)):
             self.releasing[vertex] = None
         if vertex.generation.buffered:
             self._let_buffered_go(vertex)
@@ -417,24 +417,25 @@ class Closing:
     def in_line_at_an_entrance(self) -> set[tuple[Vertex, int]]:
         """The places whose packets a later `Ingress` will take once its wait is over. They need no leader."""
         places = self._traffic.buffer.places() if self.resume_wait_ticks else ()
-        return {place for place in places if self._traffic.entrance_for(place) in self.resume_wait_ticks}
+        return {place for place in places if self._entrance_for(place) in self.resume_wait_ticks}
 
     def _has_earlier_packets(self, entrance: Vertex) -> bool:
         is_buffering = any(place.vertex.vni == entrance.vni for place in self._traffic.buffer.places())
         return is_buffering or self._may_pass_a_queue(entrance)
 
     def _may_pass_a_queue(self, entrance: Vertex) -> bool:
-        """Whether an older `Ingress` of its port has packets waiting for its only link, and this has another.
+        """Whether an older `Ingress` of its port has packets waiting for their only link, and this has another.
 
-        If that link dies they enter again, and must do so ahead of later ones.
+        If that link dies they enter again, and must do so ahead of later ones. The other may yet return.
         """
-        switches = {hop.node for hop in entrance.live_hops()}
+        switches = {hop.node for hop in entrance.hops()}
         for neighbour, outbox in self._traffic.waiting.items():
             for older in self._traffic.vertices.values() if outbox.packet_bytes else ():
                 if older is entrance or older.vni != entrance.vni or not outbox.holds_packets_of(older.tag):
                     continue
-                if {hop.node for hop in older.live_hops()} == {neighbour} != switches:
-                    return True
+                for hops in older.entry.groups.values():
+                    if {hop.node for hop in hops if older.is_live(hop)} == {neighbour} != switches:
+                        return True
         return False
 
     def review_refusals(self, generation: Generation) -> None:
@@ -479,33 +480,48 @@ class Closing:
                 return True
         return False
 
+    def _entrance_for(self, place: NoRoute) -> Vertex | None:
+        """No segment has run on them, so any version may. A `Resume` goes before one that lacks hops."""
+        has_no_resume = (
+            isinstance(place.vertex.entry.action, Ingress) and place not in self._resuming.values()
+        )
+        return self._traffic.entrance_for(place, may_lack_hops=has_no_resume)
+
+    def _backlog_of(self, entrance: Vertex) -> list[NoRoute]:
+        """Lists the places of older entries whose packets an `Ingress` is to take now."""
+        self._traffic.sort_output()
+        places = (place for place in self._traffic.buffer.places() if place.vertex.vni == entrance.vni)
+        return [place for place in places if self._entrance_for(place) is entrance]
+
+    def _keeps_backlog_for_a_flush(self, vertex: Vertex) -> bool:
+        """Whether an `Ingress` waits to change its hop, and a backlog must not take the new one."""
+        if not (vertex.flushing and vertex.vni is not None and self._backlog_of(vertex)):
+            return False
+        self._traffic.back_up(vertex)
+        return True
+
     def _is_left_to_an_entrance(self, place: NoRoute) -> bool:
         """Whether a later `Ingress` is to take these packets, in order with the others of their port."""
-        entrance = self._traffic.entrance_for(place) if place in self._traffic.buffer else None
+        entrance = self._entrance_for(place) if place in self._traffic.buffer else None
         if entrance:
             self.examine([entrance])
         return entrance is not None
 
     def _let_buffered_go(self, vertex: Vertex) -> None:
         """Sends on the packets whose hop has come back, or which can start again in a later generation."""
-        action = vertex.entry.action
         for place in self._traffic.buffer.places_of(vertex):
             if vertex in self.releasing:
                 return
             if self._is_left_to_an_entrance(place) or place.group in vertex.flushing:
                 continue
-            if vertex.next_hop(place.group):
+            if vertex.next_hop(place.group) and self._traffic.is_first_in_line(place):
                 self._traffic.send_buffered(place)
-            elif isinstance(action, Ingress) and self._can_enter_again(place):
-                self._traffic.enter_again(place, action)
+            elif self._traffic.has_new_cpu_port(vertex) and place not in self._resuming.values():
+                self._traffic.enter_again(place)
             else:
                 continue
             if place in self._traffic.buffer:
                 self.releasing[vertex] = None
-
-    def _can_enter_again(self, place: NoRoute) -> bool:
-        """No segment has run on them, so any version may. A `Resume` that was laid for them goes first."""
-        return self._traffic.has_new_entrance(place.vertex) and place not in self._resuming.values()
 
     def _may_yet_send(self, vertex: Vertex) -> bool:
         """Whether it has packets that wait for a link, or for a hop to return. Its edges must stay open."""

@@ -10,7 +10,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding.cpu_port import Origin, PacketsIn, fit_packet_outs
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, has_room
+from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, Position, has_room
 from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
 from tasuki.forwarding.machine.strays import Strays
@@ -133,6 +133,7 @@ class Traffic:
         # The entrances whose new packets wait behind older ones of their port.
         self._behind_a_backlog: set[Vertex] = set()
         self._taking_a_backlog: Vertex | None = None
+        self._position_taken: Position | None = None
         # The segments whose standby here has been sent its first packets.
         self.to_claim: list[tuple[Generation, int]] = []
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
@@ -326,18 +327,36 @@ class Traffic:
         self._send_on(place.vertex, place.group, self._take_one_turn(place))
         self.open(place.vertex)
 
-    def entrance_for(self, place: NoRoute) -> Vertex | None:
+    def is_first_in_line(self, place: NoRoute) -> bool:
+        """Whether a place's first packets would pass none of their port's, if they went on from there.
+
+        Once a later generation has taken them on, they would meet a register before any that it has sent.
+        """
+        vertex, position = place.vertex, self.buffer.position(place)
+        if vertex.vni is None or vertex.has_input:
+            return True
+        others = (each for each in self._places_of_port(vertex) if each.vertex is not vertex)
+        is_taken_on = position.generation > vertex.generation.number
+        return not is_taken_on and all(position < self.buffer.position(each) for each in others)
+
+    def _places_of_port(self, vertex: Vertex) -> list[NoRoute]:
+        deployment = vertex.generation.routes.deployment
+        places = (place for place in self.buffer.places() if place.vertex.vni == vertex.vni)
+        return [place for place in places if place.vertex.generation.routes.deployment == deployment]
+
+    def entrance_for(self, place: NoRoute, *, may_lack_hops: bool = False) -> Vertex | None:
         """Finds the later `Ingress` that can take a place's packets, and pass them all on, in their order.
 
         They must not have left this endpoint. They then follow the paths of their flows' later packets.
+        One that `may_lack_hops` need only do more than buffer some of them.
         """
         vni = place.vertex.vni
         entrance = None if vni is None else self._entrances.get(vni)
-        if (
-            entrance is None
-            or not entrance.has_input
-            or not all(map(entrance.next_hop, entrance.entry.groups))
-        ):
+        if entrance is None or not entrance.has_input:
+            return None
+        groups = entrance.entry.groups
+        takes_some = may_lack_hops and any(entrance.next_hop(each) or entrance.drops(each) for each in groups)
+        if not (takes_some or all(map(entrance.next_hop, groups))):
             return None
         old, new = place.vertex.generation, entrance.generation
         is_heir = old.routes.deployment == new.routes.deployment and entrance is not place.vertex
@@ -348,32 +367,23 @@ class Traffic:
         self._behind_a_backlog.add(entrance)
         self.open(entrance)
 
-    def keeps_backlog_for_a_flush(self, entrance: Vertex) -> bool:
-        """Whether an `Ingress` waits to change its hop, and a backlog must not take the new one."""
-        if not (entrance.flushing and entrance.has_input and entrance.vni is not None):
-            return False
-        if has_backlog := any(self.entrance_for(place) is entrance for place in self.buffer.places()):
-            self.back_up(entrance)
-        return has_backlog
-
-    def take_backlog(self, entrance: Vertex) -> bool:
+    def take_backlog(self, entrance: Vertex, places: list[NoRoute]) -> bool:
         """Lets one turn's worth of a port's buffered packets enter again, oldest first. Says if any are left.
 
         Until none is, the entrance buffers its new packets, so that they overtake none.
         """
-        self.sort_output()
-        places = [place for place in self.buffer.places() if self.entrance_for(place) is entrance]
         if not places and entrance not in self._behind_a_backlog:
             return False
         self._taking_a_backlog = entrance
         self.open(entrance)
-        turn_bytes = self._send_returned(entrance) if places else 0
+        if places:
+            self.buffer.line_up(self._places_of_port(entrance), entrance.generation.number)
+        own = [place for place in self.buffer.places_of(entrance) if entrance.next_hop(place.group)]
+        turn_bytes = 0
         while places and turn_bytes < TURN_BYTES:
-            oldest = min(places, key=lambda place: (place.vertex.entered_in, self.buffer.oldest_lot(place)))
-            batch = self.buffer.take(oldest)
-            turn_bytes += batch.frame_bytes
-            self._enter_again(oldest.vertex, oldest.vertex.vni or 0, [batch])
+            turn_bytes += self._take_first_lot(entrance, min(places + own, key=self.buffer.position))
             places = [place for place in places if place in self.buffer]
+            own = [place for place in own if place in self.buffer]
         self._taking_a_backlog = None
         if places:
             self._behind_a_backlog.add(entrance)
@@ -383,38 +393,33 @@ class Traffic:
         self.open(entrance)
         return bool(places)
 
-    def _send_returned(self, entrance: Vertex) -> int:
-        """Sends a turn of what a dead link has given back, which may be the first part of a backlog."""
-        turn_bytes = 0
-        for place in self.buffer.places_of(entrance):
-            may_go = entrance.next_hop(place.group) and place.group not in entrance.flushing
-            while may_go and turn_bytes < TURN_BYTES and self.buffer.has_come_back(place):
-                turn_bytes += (batch := self.buffer.take(place)).frame_bytes
-                self._send_on(entrance, place.group, [batch])
-        return turn_bytes
+    def _take_first_lot(self, entrance: Vertex, place: NoRoute) -> int:
+        """Returns its size. Any of its packets that the entrance has to buffer keep their position."""
+        self._position_taken = self.buffer.position(place)
+        batch = self.buffer.take(place)
+        if place.vertex is entrance:
+            self._send_on(entrance, place.group, [batch])
+        else:
+            self._enter_again(place.vertex, place.vertex.vni or 0, [batch])
+        self._position_taken = None
+        return batch.frame_bytes
 
-    def has_new_entrance(self, vertex: Vertex) -> bool:
-        """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets.
+    def has_new_cpu_port(self, vertex: Vertex) -> bool:
+        """Whether this is a superseded `Ingress` of a controller's packets, and a later one takes those.
 
-        One that could only buffer them does not count. They would come behind later ones, or be divided.
+        One that could only buffer them behind later ones does not count.
         """
-        if not isinstance(ingress := vertex.entry.action, Ingress) or vertex.has_input:
+        if not isinstance(vertex.entry.action, Ingress) or vertex.has_input or vertex.vni is not None:
             return False
-        entrance = self._entrances.get(_entrance_key(vertex, ingress), vertex)
-        deployment = vertex.generation.routes.deployment
-        if entrance.vni is None:  # Nothing else would take a controller's packets from here.
-            if entrance.has_no_way_on and self.buffer.places_of(entrance):
-                return False
-        elif not any(entrance.next_hop(group) or entrance.drops(group) for group in entrance.entry.groups):
-            return False
-        return entrance.has_input and entrance.generation.routes.deployment == deployment
+        entrance = self._entrances.get(vertex.generation.routes.deployment, vertex)
+        return entrance.has_input and not (entrance.has_no_way_on and self.buffer.places_of(entrance))
 
-    def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
-        """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
-        key, batches = _entrance_key(place.vertex, ingress), self._take_one_turn(place)
-        old, new = place.vertex.generation.routes, self._entrances[key].generation.routes
-        if isinstance(key, int) or fit_packet_outs(old.packet_out_fields, new.packet_out_fields):
-            self._enter_again(place.vertex, key, batches)
+    def enter_again(self, place: NoRoute) -> None:
+        """Gives one turn's worth of a controller's buffered packets to the new `Ingress`, as if just come."""
+        old, batches = place.vertex.generation.routes, self._take_one_turn(place)
+        new = self._entrances[old.deployment].generation.routes
+        if fit_packet_outs(old.packet_out_fields, new.packet_out_fields):
+            self._enter_again(place.vertex, old.deployment, batches)
         else:
             self._count_out(place.vertex.tag, "no_path", sum(batch.packets for batch in batches))
 
@@ -513,7 +518,7 @@ class Traffic:
 
     def _take_one_turn(self, place: NoRoute) -> list[Batch]:
         pieces, turn_bytes = [], 0
-        while place in self.buffer and turn_bytes < TURN_BYTES:
+        while place in self.buffer and turn_bytes < TURN_BYTES and self.is_first_in_line(place):
             pieces.append(piece := self.buffer.take(place))
             turn_bytes += piece.frame_bytes
         return pieces
@@ -664,23 +669,40 @@ class Traffic:
         for (tag, group), of_group in by_group.items():
             if (vertex := self.vertices.get(tag)) is None:
                 continue
-            place = NoRoute(vertex, group)
-            waits_at_a_port = (
-                vertex.vni is not None and not vertex.drops(group) and not vertex.next_hop(group)
-            )
-            if are_oldest and (waits_at_a_port or self._is_backed_up(vertex, group)):
-                for piece in reversed(of_group):
-                    if not self.buffer.put_first(place, piece):
-                        self._count_out(tag, "no_path", piece.packets)
+            if are_oldest:
+                self._take_back(NoRoute(vertex, group), of_group)
             else:
                 self._resend(vertex, group, of_group)
+
+    def _take_back(self, place: NoRoute, pieces: list[Batch]) -> None:
+        """Sends on what a dead link has given back, or else puts it ahead of all that is buffered."""
+        vertex, group = place
+        must_wait = self._must_wait_at_its_port(place)
+        if not must_wait and vertex.vni is not None and not vertex.has_input and vertex.next_hop(group):
+            self._send_on(vertex, group, pieces)  # A later `Ingress` would put them behind what it has sent.
+        elif must_wait or self._is_backed_up(vertex, group):
+            for piece in reversed(pieces):
+                if not self.buffer.put_first(place, piece):
+                    self._count_out(vertex.tag, "no_path", piece.packets)
+        else:
+            self._resend(vertex, group, pieces)
+
+    def _must_wait_at_its_port(self, place: NoRoute) -> bool:
+        """Whether what a dead link gives back has no backup, or would pass older packets that have none."""
+        vertex, group = place
+        if vertex.vni is None or vertex.drops(group):
+            return False
+        generations = (self.buffer.position(each).generation for each in self._places_of_port(vertex))
+        return not vertex.next_hop(group) or any(each < vertex.entered_in for each in generations)
 
     def _resend(self, vertex: Vertex, group: int, pieces: list[Batch]) -> None:
         if vertex.next_hop(group) and not self._is_backed_up(vertex, group):
             self._send_on(vertex, group, pieces)
             return
         for piece in pieces:
-            if vertex.drops(group) or not self.buffer.put(NoRoute(vertex, group), piece):
+            if vertex.drops(group) or not self.buffer.put(
+                NoRoute(vertex, group), piece, self._position_taken
+            ):
                 self._count_out(vertex.tag, "no_path", piece.packets)
 
     def _is_backed_up(self, vertex: Vertex, group: int) -> bool:
