@@ -119,7 +119,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
 - [A rack that restarts with no leader keeps only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
-- [A rack's death drops the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
 - [A restore amid failures left one packet uncounted](bug-a-restore-left-a-packet-uncounted.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
@@ -150,6 +149,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 Some of these name a part that is still open.
 
+- [A backup passed the packets that its failed hop had sent on](bug-a-backup-passed-packets-on-their-way.md)
 - [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
 - [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
@@ -157,6 +157,7 @@ Some of these name a part that is still open.
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
 - [A packet-out header went unbounded into the state and to endpoints](bug-a-packet-out-header-went-unbounded-into-the-state.md)
 - [A Read that nobody took kept its turn](bug-an-unread-read-kept-its-turn.md)
+- [A rack's death dropped the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
 - [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
@@ -366,6 +367,7 @@ Some of these name a part that is still open.
 - [A version was not read as it was submitted](bug-a-version-was-not-read-as-submitted.md)
 - [A waiting PUT was acknowledged on VNIs that had become another tenant's](bug-an-ended-token-took-anothers-vni.md)
 - [A woken owner ran its whole backlog, and then dropped it](bug-a-woken-owner-dropped-its-backlog.md)
+- [A woken rack's backlog was passed](bug-a-woken-racks-backlog-was-divided.md)
 - [A woken switch counted its lost packets as `no_path`](bug-a-woken-switch-blamed-no-path.md)
 - [A woken switch read a session that had ended, and its stale packets met a register late](bug-a-woken-switch-read-an-ended-session.md)
 - [A worker's death left a drain undecided](bug-a-dead-worker-left-a-drain-undecided.md)
@@ -409,7 +411,6 @@ Some of these name a part that is still open.
 - [An empty switch was taken although its twin had died](bug-an-empty-switch-was-taken-though-its-twin-had-died.md)
 - [An etcd member whose database was cut short could send no snapshot](bug-a-shortened-etcd-database-sent-no-snapshot.md)
 - [An idle node that fell silent stopped edits, drains, writes and counts](bug-an-idle-silent-node-stopped-everything.md)
-- [A woken rack's backlog was passed](bug-a-woken-racks-backlog-was-divided.md)
 - [An idle rack's death counted delivered packets as lost](bug-an-idle-racks-death-counted-delivered-packets.md)
 - [An interrupted planned stop emptied every register, and reported nothing](bug-interrupted-stop-unreported.md)
 - [An old split outlived its mending](bug-an-old-split-outlived-its-mending.md)

@@ -19,7 +19,7 @@ buffered new packets behind the backlog, and the third had no hop yet. So the mi
 They also showed a new `Ingress` with hops for only some groups, and packets that a dead link gave back to two generations.
 
 Now each lot has a position in its port's line. An `Ingress` that takes a backlog renumbers the line, so what comes back to it is ahead of the rest. An older entry sends only what is first in line.
-[What those runs still show](bug-stuck-packets-can-meet-a-register-late.md) takes the failure of both leaves in a flip.
+What was left took the loss of both leaves in a flip, and is [mended with the backups](bug-a-backup-passed-packets-on-their-way.md).
 
 **Test.** `test_a_backlog_of_several_turns_is_not_divided_by_an_ingress_that_has_no_hop_yet` and the next five, in `tests/forwarding/test_order.py`.
 

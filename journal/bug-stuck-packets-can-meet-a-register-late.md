@@ -15,16 +15,18 @@ once it is taken for dead, or for a silent switch. By the end of that wait a lea
 reordered a flow at its register, and none of 1 to 5.8 s does now.
 
 **What is open.**
-- Within one set of routes it is [mostly mended](bug-a-change-of-hop-reordered-a-register.md). A backup still passes packets that are inside a link which is silent too, or wait for one,
-  if that link comes back before their switch has noticed that it has lost its source. Only a number in each packet would show those.
-  It also passes those that a standby has buffered unrun.
+- Within one set of routes [a hop that returns](bug-a-change-of-hop-reordered-a-register.md) and [a backup](bug-a-backup-passed-packets-on-their-way.md) both wait for the old way. They give up after 1.5 s with no answer,
+  and after 15 s of queue. A backup does not wait for packets that a standby has buffered unrun, or that a deposed owner is passing to it.
+- The drop of overtaken packets is too wide. A buffer does not know by which link a packet came, so an entry that several sources share drops the others' packets too. To know it, each packet's
+  origin would need its link, in both packet loops. `test_a_lost_source_costs_another_none_of_its_stuck_packets` is expected to fail.
 - A rack that is invited waits for nothing, so packets that its switches have kept for it come after later ones. They have met their registers in order. To wait would cost it
   2 s at each return with no leader, and keep no order then. The promise check found this, and `test_new_routes_do_not_pass_the_packets_that_wait_for_a_paused_rack` shows it.
 - Each wait ends after 2 s. Stuck packets outlast it if there is no leader, or their switch is out of its reach, or they wait for a switch that is being reprogrammed.
   So they do if an owner has waited for them in a flip and the next routes have no way for them either.
 
 **Test.** `…meet_their_register_first` in `tests/forwarding/test_order.py`, and in `tests/rollout/test_order.py` the first and the last.
-`test_a_packet_that_is_inside_a_cut_link_does_not_come_out_behind_later_ones` in `tests/forwarding/test_overtaking.py` is expected to fail.
+`test_nor_does_a_switch_that_is_short_of_a_core_for_longer` in the former is expected to fail, and so is
+`test_a_backup_does_not_pass_a_packet_on_a_switch_that_is_short_of_a_core_for_longer` in `tests/forwarding/test_overtaking.py`.
 
 **Cost.** After such failures a deployment's ports, or its registers' owners, stand still for up to 2 s in one generation, and so do a controller's writes to those registers.
 The repair takes more route entries. Stored: `Wait.holds_ports`. Protocol: `awaited_resumes` in routes.

@@ -466,6 +466,15 @@ def test_what_a_dead_link_gives_back_to_two_generations_keeps_its_order(other_re
     assert kept_its_order(scene)
 
 
+def test_so_it_does_if_the_new_routes_prefer_the_other_leaf_and_that_dies_first():
+    scene = queued_for_a_silent_leaf_in_a_flip(by(1, "ac"), by(2, "ca"))
+    scene.run()
+    for leaf in "ca":
+        scene.cut("west", leaf)
+    scene.resume("a")
+    assert kept_its_order(scene)
+
+
 def through(leaf: str, generation: int) -> Graph:
     """The owner is b."""
     graph = Graph(generation, registers=(COUNT,))

@@ -9,6 +9,7 @@ from tasuki.fabric import Endpoint
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
 from tasuki.forwarding.messages import Recall
+from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
 from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
@@ -66,16 +67,21 @@ def with_a_long_backup(generation: int = 1) -> Graph:
     return graph
 
 
-@pytest.mark.parametrize(("has_left", "expected"), [(False, []), (True, [0])])
-def test_a_switch_drops_what_it_has_yet_to_send_for_a_source_that_may_take_a_backup(has_left, expected):
+@pytest.mark.parametrize("has_left", [False, True])
+def test_a_backup_does_not_pass_what_a_switch_has_yet_to_send_for_its_source(has_left):
     scene = Scene(with_a_long_backup().routes())
     send(scene)
     for batch in scene.queues.pop(("west", "a")):
         scene.nodes["a"].receive_packets("west", batch.records)
     scene.nodes["a"].end_session("west", has_left=has_left)
+    scene.nodes["west"].end_session("a")
+    send(scene)
+    for _ in range(2 * FLUSH_WAIT_TICKS):  # Meanwhile a's link to b takes nothing.
+        scene.tick("west")
+        run_without(scene, ("b", "a"))
     scene.pump("a")
-    scene.run()
-    assert (delivered(scene), lost(scene)) == (expected, 1 - len(expected))
+    ticks(scene, 2)
+    assert (delivered(scene), lost(scene)) == ([0, 1], 0)
 
 
 def queued_on_a_switch_that_loses_its_rack(switches) -> list[int]:
@@ -94,7 +100,6 @@ def test_a_switch_keeps_the_queue_of_a_rack_that_has_no_other():
     assert queued_on_a_switch_that_loses_its_rack(("a",)) == [0]
 
 
-@pytest.mark.xfail(reason="Its switch cannot tell a dead rack from one that has taken a backup.", strict=True)
 def test_a_switch_keeps_the_queue_of_a_rack_that_has_died():
     assert queued_on_a_switch_that_loses_its_rack(("a", "c")) == [0]
 
@@ -230,13 +235,108 @@ def test_packets_that_wait_do_not_pass_those_that_a_later_generation_resumes():
     assert scene.counts_are_exact()
 
 
-@pytest.mark.xfail(reason="The switch has not yet noticed that it has lost its source.", strict=True)
-def test_a_packet_that_is_inside_a_cut_link_does_not_come_out_behind_later_ones():
+def with_a_packet_inside_a_silent_link() -> Scene:
+    """The rack has given a up, which has not noticed. Packet 0 is between a and the owner."""
     scene = Scene(with_a_long_backup().routes())
     send(scene)
     run_without(scene, ("a", "b"))
     scene.nodes["west"].end_session("a")
     send(scene)
     run_without(scene, ("a", "b"))
+    return scene
+
+
+def test_a_packet_that_is_inside_a_cut_link_does_not_come_out_behind_later_ones():
+    scene = with_a_packet_inside_a_silent_link()
+    scene.run()
+    assert delivered(scene) == [0]
+    scene.nodes["a"].end_session("west")
+    ticks(scene, 2)
+    assert delivered(scene) == [0, 1]
+
+
+def test_a_backup_waits_for_it_only_until_that_link_is_fenced():
+    scene = with_a_packet_inside_a_silent_link()
+    scene.cut("a", "b")
+    ticks(scene, 2)
+    assert delivered(scene) == [1]
+
+
+def by_a_and_d() -> Graph:
+    """The owner is b, and the backup is by c."""
+    graph = Graph(1, registers=(COUNT,))
+    run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    first = graph.add("a", Forward(), {0: (graph.add("d", Forward(), {0: (run,)}),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (first, graph.add("c", Forward(), {0: (run,)}))})
+    return graph
+
+
+def test_a_backup_does_not_pass_what_a_dead_switch_had_sent_on():
+    scene = Scene(by_a_and_d().routes())
+    send(scene)
+    run_without(scene, ("d", "b"))
+    scene.kill("a")
+    send(scene)
+    run_without(scene, ("d", "b"))
+    ticks(scene, 2)
+    assert delivered(scene) == [0, 1]
+
+
+def test_a_switch_that_returns_before_it_has_missed_its_source_sends_no_stuck_packet_on():
+    scene = Scene(with_a_long_backup().routes())
+    scene.cut("a", "b")
+    send(scene)
+    scene.step("west", "a")
+    scene.queues.pop(("a", "west"))
+    scene.nodes["west"].end_session("a")
+    send(scene)
+    run_without(scene, ("a", "west"))
+    scene.retry("a")
+    run_without(scene, ("a", "west"))
+    assert (delivered(scene), lost(scene)) == ([1], 1)
+
+
+def test_a_backup_is_taken_in_the_end_if_nothing_answers():
+    scene = with_a_packet_inside_a_silent_link()
+    scene.paused.add("d")
+    scene.run()
+    for _ in range(FLUSH_WAIT_TICKS):
+        scene.tick("west")
+        scene.run()
+    scene.resume("d")
+    scene.run()
+    assert delivered(scene) == [0, 1]
+
+
+@pytest.mark.xfail(reason="A backup does not wait for ever for a switch that gives no answer.", strict=True)
+def test_a_backup_does_not_pass_a_packet_on_a_switch_that_is_short_of_a_core_for_longer():
+    scene = Scene(by_a_and_d().routes())
+    scene.paused.add("d")
+    send(scene)
+    scene.run()
+    scene.cut("west", "a")
+    send(scene)
+    ticks(scene, FLUSH_WAIT_TICKS + 1)
+    scene.resume("d")
     scene.run()
     assert delivered(scene) == sorted(delivered(scene))
+
+
+@pytest.mark.xfail(reason="A buffer does not know by which link a packet came.", strict=True)
+def test_a_lost_source_costs_another_none_of_its_stuck_packets():
+    """Packet 0 came to d by a. Packet 1 came by c, which is then lost."""
+    graph = Graph(1, registers=(COUNT,))
+    shared = graph.add(
+        "d", Forward(), {0: (graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)}),)}
+    )
+    graph.add(
+        "west", Ingress(1, (1.0,)), {0: tuple(graph.add(leaf, Forward(), {0: (shared,)}) for leaf in "ac")}
+    )
+    scene = Scene(graph.routes())
+    scene.cut("d", "b")
+    for number, source in enumerate("ac"):
+        scene.nodes["d"].receive_packets(source, record(100, frame(number, number)))
+    scene.cut("c", "d")
+    scene.retry("d")
+    ticks(scene, 2)
+    assert 0 in delivered(scene)

@@ -23,7 +23,7 @@ from tasuki.forwarding import (
     Register,
     Run,
 )
-from tasuki.forwarding.entries import ordered_groups
+from tasuki.forwarding.entries import hops_beyond, ordered_groups
 from tasuki.workload import RMT
 
 VNI = 7001
@@ -76,6 +76,7 @@ class Graph:
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)
         bindings, hosts = {0: self._binding}, self._segment_hosts()
+        ordered = ordered_groups(entries, [0] if self._binding.registers else [])
         return NodeRoutes(
             "tenant",
             self.generation,
@@ -86,7 +87,8 @@ class Graph:
             TENANT_MTU_BYTES,
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
-            ordered_groups=ordered_groups(entries, [0] if self._binding.registers else [])[node],
+            ordered_groups=ordered[node],
+            hops_beyond=hops_beyond(entries, ordered, node),
             growth_bytes=self._growth_bytes,
             segment_hosts=hosts if self._growth_bytes and any(node in each for each in hosts) else (),
         )

@@ -170,3 +170,17 @@ def ordered_groups(
             found[at.node][at.entry] = tuple(sorted({group, *found[at.node].get(at.entry, ())}))
             ahead.append(at)
     return found
+
+
+def hops_beyond(
+    entries: Mapping[str, Sequence[Entry]], ordered: Mapping[str, Mapping[int, Sequence[int]]], node: str
+) -> tuple[tuple[Hop, tuple[Hop, ...]], ...]:
+    """Pairs each hop that a node's ordered groups can go round with its own hops towards a register."""
+    found: dict[Hop, tuple[Hop, ...]] = {}
+    for index, groups in ordered.get(node, {}).items():
+        for hops in (entries[node][index].groups[group] for group in groups):
+            for hop in hops if len(hops) > 1 else ():
+                far_groups = entries[hop.node][hop.entry].groups
+                beyond = (far for group in ordered[hop.node].get(hop.entry, ()) for far in far_groups[group])
+                found[hop] = tuple(dict.fromkeys(beyond))
+    return tuple((hop, beyond) for hop, beyond in found.items() if beyond)

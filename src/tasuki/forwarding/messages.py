@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.node import NodeRoutes
 
 Stamp = tuple[int, int]
@@ -89,13 +90,31 @@ class DeadEnd(_Message, frozen=True):
     entry: int
 
 
+class Bypass(_Message, frozen=True):
+    """The first node of `trail` has `lost` a hop, and waits to take a backup. It is flooded.
+
+    It asks for a `Flush` through each entry `beyond` that hop, and asks again with a higher `attempt`.
+    """
+
+    generation: int
+    serial: int
+    attempt: int
+    trail: tuple[str, ...]
+    lost: Hop
+    beyond: tuple[Hop, ...]
+
+
 class Flush(_Message, frozen=True):
-    """Follows an entry's packets to their last register. `trail` has the nodes that have sent it so far."""
+    """Follows an entry's packets to their last register. `trail` has the nodes that have sent it so far.
+
+    If a `Bypass` has asked for it, `via` is the entry for which it answers.
+    """
 
     generation: int
     entry: int
     serial: int
     trail: tuple[str, ...]
+    via: Hop | None = None
 
 
 class Flushed(_Message, frozen=True):
@@ -110,6 +129,7 @@ class Flushed(_Message, frozen=True):
     trail: tuple[str, ...]
     is_in_vain: bool = False
     is_queued: bool = False
+    via: Hop | None = None
 
 
 class Overtaken(_Message, frozen=True):
@@ -254,6 +274,7 @@ GenerationMessage = (
     | Refuse
     | Doubt
     | DeadEnd
+    | Bypass
     | Flush
     | Flushed
     | Overtaken

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
-from tasuki.forwarding.entries import Entry, Register, Run
+from tasuki.forwarding.entries import Entry, Hop, Register, Run
 from tasuki.forwarding.pages import Page
 
 TICK_S = 0.05
@@ -114,6 +114,8 @@ class NodeRoutes:
     """Those of this switch's segments that have no registers, and a copy on another switch."""
     ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
     """By entry, the groups whose packets have a register of the tenant's ahead. They must stay in order."""
+    hops_beyond: tuple[tuple[Hop, tuple[Hop, ...]], ...] = ()
+    """Each hop of those that has a backup, with the hops by which its packets go on to a register."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
 

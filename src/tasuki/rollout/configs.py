@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Resume, Run, SenderRule
-from tasuki.forwarding.entries import ordered_groups
+from tasuki.forwarding.entries import hops_beyond, ordered_groups
 from tasuki.p4.program import is_added
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.custody import keepers_of
@@ -216,6 +216,9 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             if not each.registers and len(generation.hosts[index]) > 1
         ),
         ordered_groups=_ordered_groups(release, generation.routing).get(node, {}),
+        hops_beyond=hops_beyond(
+            generation.routing.entries, _ordered_groups(release, generation.routing), node
+        ),
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )

@@ -57,6 +57,7 @@ class Closing:
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
+        self._behind_older_entries: dict[Vertex, None] = {}
         self._resuming: dict[Vertex, NoRoute] = {}
         # The owners' entries that have yet to run a packet, and whether each has waited for stragglers.
         self._yet_to_run: dict[Vertex, bool] = {}
@@ -100,7 +101,7 @@ class Closing:
             stirred.clear()
             if buffer.news:
                 buffer.news, self.changed = False, True
-                self.examine([*self._resuming, *self.behind_packets])
+                self.examine([*self._resuming, *self.behind_packets, *self._behind_older_entries])
             vertices, self.to_examine = self.to_examine, {}
             for vertex in vertices:
                 if vertex.is_open:
@@ -263,9 +264,12 @@ class Closing:
         self.resume_wait_ticks.pop(vertex, None)
         self.firm_refusal_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)
+        self._behind_older_entries.pop(vertex, None)
         self._yet_to_run.pop(vertex, None)
         self._resuming.pop(vertex, None)
         self.examine(self._resuming)
+        if vertex.vni is not None:
+            self.examine([*self.resume_wait_ticks, *self._behind_older_entries])
         is_delivery = isinstance(vertex.entry.action, Deliver)
         self.examine(self.order_wait_ticks if is_delivery else self._registers.sharing(vertex))
 
@@ -424,17 +428,19 @@ class Closing:
         return is_buffering or self._may_pass_a_queue(entrance)
 
     def _may_pass_a_queue(self, entrance: Vertex) -> bool:
-        """Whether an older `Ingress` of its port has packets waiting for their only link, and this has another.
+        """Whether an older `Ingress` of its port has packets waiting for a link, and this has another.
 
-        If that link dies they enter again, and must do so ahead of later ones. The other may yet return.
+        If their last link dies they enter again, and must do so ahead of later ones. Those with no register
+        ahead are waited for only if that link is their last already.
         """
         switches = {hop.node for hop in entrance.hops()}
         for neighbour, outbox in self._traffic.waiting.items():
             for older in self._traffic.vertices.values() if outbox.packet_bytes else ():
                 if older is entrance or older.vni != entrance.vni or not outbox.holds_packets_of(older.tag):
                     continue
-                for hops in older.entry.groups.values():
-                    if {hop.node for hop in hops if older.is_live(hop)} == {neighbour} != switches:
+                for group, hops in older.entry.groups.items():
+                    is_last = {hop.node for hop in hops if older.is_live(hop)} == {neighbour}
+                    if switches != {neighbour} and (is_last or group in older.ordered_groups):
                         return True
         return False
 
@@ -494,8 +500,16 @@ class Closing:
         return [place for place in places if self._entrance_for(place) is entrance]
 
     def _keeps_backlog_for_a_flush(self, vertex: Vertex) -> bool:
-        """Whether an `Ingress` waits to change its hop, and a backlog must not take the new one."""
-        if not (vertex.flushing and vertex.vni is not None and self._backlog_of(vertex)):
+        """Whether an `Ingress`, or an older one, waits to change its hop. A backlog must not go on before."""
+        was_behind = vertex in self._behind_older_entries
+        self._behind_older_entries.pop(vertex, None)
+        if vertex.vni is None or not vertex.has_input:
+            return False
+        if self._traffic.has_packets_going_back_out(vertex) or (
+            was_behind and self._may_pass_a_queue(vertex)
+        ):
+            self._behind_older_entries[vertex] = None
+        elif not (vertex.flushing and self._backlog_of(vertex)):
             return False
         self._traffic.back_up(vertex)
         return True

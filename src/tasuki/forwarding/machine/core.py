@@ -32,6 +32,7 @@ from tasuki.forwarding.messages import (
     Ahead,
     Bind,
     Broken,
+    Bypass,
     Claim,
     Close,
     Commit,
@@ -324,6 +325,8 @@ class NodeMachine:
             self._rebinding.claim(generation, message.segment)
         elif isinstance(message, Resumed):
             self._closing.note_resumed(generation, message.switch)
+        elif isinstance(message, Bypass):
+            self._overtaking.hear_bypass(generation, message)
         elif isinstance(message, Receipt):
             self._closing.receipts.receive(neighbour, generation, message)
         elif isinstance(message, Repeat | Repeated | Broken | Ahead):

@@ -21,7 +21,7 @@ from tasuki.forwarding.entries import (
     Run,
 )
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.messages import Refuse, Stamp
+from tasuki.forwarding.messages import Bypass, Refuse, Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
 from tasuki.p4 import is_added
@@ -97,8 +97,9 @@ class Vertex:
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
     `run_s` was at its first turn since.
 
-    For `overtaking.py`, `sent_to` and `received_from` are the neighbours that its packets have crossed to and
-    from. Groups that are `flushing` wait to change their hop, and those `left_to_a_resume` send no more.
+    For `overtaking.py`, `sent_to` has the packets that each link has taken or queues, and `received_from` the
+    neighbours that they came from.
+    Groups that are `flushing` wait to change their hop, and those `left_to_a_resume` send no more.
     It `was_resumed` once a later generation has taken some of its packets. See `dead_ends.py` too.
     """
 
@@ -155,7 +156,7 @@ class Vertex:
         self.flushing: frozenset[int] = _NONE
         self.left_to_a_resume: frozenset[int] = _NONE
         self.was_resumed = self.is_a_dead_end = False
-        self.sent_to: frozenset[str] = _NONE
+        self.sent_to: dict[str, int] = {}
         self.received_from: frozenset[str] = _NONE
         self.attempt = 0
         self.sent_stamps: tuple[Stamp, ...] = ()
@@ -344,6 +345,7 @@ class Generation:
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
     from an earlier holder did not arrive whole, and `broken_standby_streams` each one from its owner.
     `refused` has the hops that want no packets for now, with what they have said.
+    `bypasses` has the last attempt that was heard of each, by its node and serial.
     `resumed` has the switches that are known to have sent their buffered packets on.
     `ahead` has the stamps that owners have flooded, `announced` those that this node has flooded since its
     routes last changed, and `behind` the registers of which it is the standby and lacks that stamp.
@@ -363,6 +365,8 @@ class Generation:
         self.restored: dict[str, int] = {}
         self.claimed: set[int] = set()
         self.unjoined: set[str] = set()
+        self.hops_beyond = dict(routes.hops_beyond)
+        self.bypasses: dict[tuple[str, int], Bypass] = {}
         self.refused: dict[Hop, Refuse] = {}
         self.resumed: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)

@@ -166,20 +166,6 @@ class Outbox:
     def holds_packets_of(self, tag: int) -> bool:
         return self._pieces_by_tag[tag] > 0
 
-    def remove(self, tag: int, group: int) -> list[Batch]:
-        """Removes the pieces of a group, and gives them."""
-        removed = []
-        for queue in self._queues.values() if self.holds_packets_of(tag) else ():
-            items, queue.items = queue.items, deque()
-            for item in items:
-                if isinstance(item, Batch) and item.place == (tag, group):
-                    self._count_in(queue, item, -1)
-                    removed.append(item)
-                else:
-                    queue.items.append(item)
-        del self._overtaken[tag, group]
-        return removed
-
     def note_overtaken(self, tag: int, group: int) -> None:
         """Marks the pieces of a group that wait now."""
         if self.holds_packets_of(tag):

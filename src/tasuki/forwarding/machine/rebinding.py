@@ -158,6 +158,9 @@ class Rebinding:
             self._traffic.send(neighbour, Ahead(generation.number, register, stamp))
         for switch in sorted(generation.resumed):
             self._traffic.send(neighbour, Resumed(generation.number, switch))
+        for bypass in generation.bypasses.values():
+            if bypass.lost.node == neighbour:
+                self._traffic.send(neighbour, bypass)
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:

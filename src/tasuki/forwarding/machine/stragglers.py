@@ -16,12 +16,15 @@ from collections.abc import Collection, Iterator
 from msgspec.structs import replace
 
 from tasuki.forwarding.entries import Deliver
+from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Stuck
 
 # How many ticks a superseded generation's packets wait for a link, before they count as stuck.
 STUCK_AFTER_TICKS = 3
+# How many they still do once they have taken a backup. The next switch may have to announce them in turn.
+LINGER_TICKS = 2 * STUCK_AFTER_TICKS
 
 
 class Stragglers:
@@ -33,14 +36,22 @@ class Stragglers:
         self._committed: dict[str, Collection[int]] = {}
         self._serial = 0
         self._waited_ticks: dict[Generation, int] = {}
+        self._lingering: dict[NoRoute, int] = {}
 
     def needs_tick(self, behind_packets: Collection[Vertex]) -> bool:
-        return any(each not in self._announced for each in self._slow_to_close(behind_packets))
+        is_due = any(each not in self._announced for each in self._slow_to_close(behind_packets))
+        return is_due or bool(self._lingering)
 
     def tick(self, behind_packets: Collection[Vertex]) -> None:
         waited = self._waited_ticks
         self._waited_ticks = {each: waited.get(each, 0) + 1 for each in self._slow_to_close(behind_packets)}
+        self._lingering = {place: left - 1 for place, left in self._lingering.items() if left > 1}
         self.review(behind_packets)
+
+    def linger(self, place: NoRoute) -> None:
+        """Goes on announcing packets that are about to take a backup, which may lead nowhere by now."""
+        if place.vertex.generation.superseded and place in self._traffic.buffer:
+            self._lingering[place] = LINGER_TICKS
 
     def _slow_to_close(self, behind_packets: Collection[Vertex]) -> Iterator[Generation]:
         if self._traffic.node not in self._traffic.endpoints:
@@ -51,7 +62,7 @@ class Stragglers:
         if self._traffic.node in self._traffic.endpoints:
             return
         stuck: dict[Generation, set[int | None]] = {generation: set() for generation in self._announced}
-        for vertex, group in self._traffic.buffer.places():
+        for vertex, group in (*self._traffic.buffer.places(), *self._lingering):
             stuck.setdefault(vertex.generation, set()).add(vertex.entry.port_of(group))
         for vertex in behind_packets:
             generation = vertex.generation

@@ -339,6 +339,19 @@ class Traffic:
         is_taken_on = position.generation > vertex.generation.number
         return not is_taken_on and all(position < self.buffer.position(each) for each in others)
 
+    def has_packets_going_back_out(self, entrance: Vertex) -> bool:
+        return any(map(self._goes_back_out, self._places_of_port(entrance)))
+
+    def _goes_back_out(self, place: NoRoute) -> bool:
+        """Whether what a dead link gave back to an older entry is to take that entry's backup.
+
+        A later `Ingress` would put it behind all that it has sent meanwhile.
+        """
+        vertex = place.vertex
+        if vertex.has_input or not (vertex.is_open and vertex.next_hop(place.group)):
+            return False
+        return self.buffer.position(place).serial < 0 and self.is_first_in_line(place)
+
     def _places_of_port(self, vertex: Vertex) -> list[NoRoute]:
         deployment = vertex.generation.routes.deployment
         places = (place for place in self.buffer.places() if place.vertex.vni == vertex.vni)
@@ -352,7 +365,7 @@ class Traffic:
         """
         vni = place.vertex.vni
         entrance = None if vni is None else self._entrances.get(vni)
-        if entrance is None or not entrance.has_input:
+        if entrance is None or not entrance.has_input or self._goes_back_out(place):
             return None
         groups = entrance.entry.groups
         takes_some = may_lack_hops and any(entrance.next_hop(each) or entrance.drops(each) for each in groups)
@@ -649,16 +662,11 @@ class Traffic:
                 pieces.append(piece)
         self._reroute(pieces, are_oldest=True)
 
-    def drop_overtaken(self, place: NoRoute, *, are_all: bool) -> None:
-        """Drops a group's buffered packets, and if they `are_all` overtaken, those that wait for a link.
-
-        Otherwise those may be later ones that are just passing through. They are dropped if the link dies.
-        """
+    def drop_overtaken(self, place: NoRoute) -> None:
+        """Drops a group's buffered packets. Those that wait for a link are dropped if that dies."""
         while place in self.buffer:
             self._count_out(place.vertex.tag, "switch_failure", self.buffer.take(place).packets)
-        for neighbour, outbox in self.waiting.items():
-            for piece in outbox.remove(place.vertex.tag, place.group) if are_all else ():
-                self.count_unsent(neighbour, piece, "switch_failure")
+        for outbox in self.waiting.values():
             outbox.note_overtaken(place.vertex.tag, place.group)
 
     def _reroute(self, pieces: Iterable[Batch], *, are_oldest: bool = False) -> None:
@@ -677,10 +685,7 @@ class Traffic:
     def _take_back(self, place: NoRoute, pieces: list[Batch]) -> None:
         """Sends on what a dead link has given back, or else puts it ahead of all that is buffered."""
         vertex, group = place
-        must_wait = self._must_wait_at_its_port(place)
-        if not must_wait and vertex.vni is not None and not vertex.has_input and vertex.next_hop(group):
-            self._send_on(vertex, group, pieces)  # A later `Ingress` would put them behind what it has sent.
-        elif must_wait or self._is_backed_up(vertex, group):
+        if self._must_wait_at_its_port(place) or self._is_backed_up(vertex, group):
             for piece in reversed(pieces):
                 if not self.buffer.put_first(place, piece):
                     self._count_out(vertex.tag, "no_path", piece.packets)
@@ -810,14 +815,21 @@ class Traffic:
         """Packets have gone to a neighbour, or if negative, have come from it or will not go after all."""
         if vertex := self.vertices.get(tag):
             vertex.generation.net_sent[neighbour] += packets
-            if packets > 0 and neighbour not in vertex.sent_to:
-                vertex.sent_to |= {neighbour}
+            if packets > 0:
+                vertex.sent_to[neighbour] = vertex.sent_to.get(neighbour, 0) + packets
+
+    def has_sent(self, vertex: Vertex, neighbour: str) -> bool:
+        """Whether any of an entry's packets may have left by a link. Counts must be up to date."""
+        pieces = self.outboxes[neighbour].pieces() if neighbour in self.outboxes else ()
+        queued = sum(piece.packets for piece in pieces if piece.place[0] == vertex.tag)
+        return vertex.sent_to.get(neighbour, 0) > queued
 
     def _exit(self, vertex: Vertex, group: int) -> Exit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
         exit_, hops = None, vertex.entry.groups.get(group, ())
         first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
-        for hop in filter(vertex.is_live, reversed(hops[first:])):
+        waits_for_a_backup = group in vertex.ordered_groups and chosen in vertex.generation.hops_beyond
+        for hop in filter(vertex.is_live, reversed(hops[first : first + 1 if waits_for_a_backup else None])):
             tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
             exit_ = Exit(self.links[hop.node], tag, self._most_bytes[hop.node], backup=exit_)
         return exit_ or Exit(_NO_ROUTE, vertex.tag)
