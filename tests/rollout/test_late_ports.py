@@ -138,6 +138,25 @@ def test_a_restarted_rack_keeps_as_much_as_any_node_buffers():
     assert machine.strays() == {port.vni: packets}
 
 
+def test_what_a_restarted_rack_has_reported_keeping_is_counted_if_it_crashes_again():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    port = cluster.build("a", "x").chain.service.ports[0]
+    for switch in cluster.fabric.endpoints[port.endpoint].switches:
+        cluster.wiring.kill(switch)
+    cluster.wiring.kill(port.endpoint)
+    idle(cluster, 3)
+    cluster.wiring.start(port.endpoint)
+    process = cluster.wiring.processes[port.endpoint]
+    send_unchecked(cluster, port, 1000)
+    cluster.until(lambda: cluster.leader.state.tallies[port.endpoint].boot == process.boot)
+    assert process.machine.strays()[port.vni] >= 1000
+    cluster.wiring.kill(port.endpoint)
+    cluster.wiring.start(port.endpoint)
+    idle(cluster, 5)
+    assert 1000 <= packet_counts(cluster.leader.state)["a"]["no_path"] < 1100
+
+
 def send_unchecked(cluster: Scenario, port, packets: int) -> None:
     cluster.wiring.processes[port.endpoint].machine.enter(record(0, datagram(port.vni, bytes(20))) * packets)
 

@@ -32,8 +32,6 @@ def absorb(
         return
     if before_restart and before_restart.boot == tally.boot != report.boot:
         absorb(state, node, before_restart, None, now_s)
-        if tally.strays:
-            note_strays(state, node, before_restart)
         tally = state.tallies[node]
     if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
         retire_pipeline(state, node, now_s)
@@ -71,7 +69,7 @@ def absorb(
         closed=tuple(sorted(closed)),
         left=tuple(sorted(left)),
         counting=_counting(state, node, tally, report),
-        strays=report.strays if report.has_left else {},
+        strays=report.strays,
         former_users=report.former_users,
         heard_s=now_s,
         unclosed=unclosed,
@@ -107,15 +105,6 @@ def silent_since_s(situation: Situation, node: str, state: State) -> float:
     return missed_s - situation.policy.noticing_silence_s
 
 
-def note_strays(state: State, node: str, report: NodeReport) -> None:
-    """Remember what a stopped endpoint keeps, having taken in this report.
-
-    They cannot be counted yet, since they do enter if the cluster starts again with the same process.
-    """
-    if (tally := state.tallies[node]).strays != report.strays:
-        state.tallies[node] = replace(tally, strays=report.strays)
-
-
 def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -> None:
     """Count them as their endpoint would have, had it lived to give them up."""
     if not strays:
@@ -149,9 +138,8 @@ def with_latest_counts(given: State, observed: Observed) -> State:
         for report in (observed.reports.get(node), observed.before_restart.get(node)):
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
                 kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
-                strays = report.strays if tally.strays else {}
                 balances = _with_buffered(tally.balances, report)
-                state.tallies[node] = replace(tally, counts=kept, balances=balances, strays=strays)
+                state.tallies[node] = replace(tally, counts=kept, balances=balances, strays=report.strays)
     return state
 
 

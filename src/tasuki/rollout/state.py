@@ -394,7 +394,7 @@ class Tally:
     is_loss_booked: bool = False
     """Whether it is known to have died while it was counting, and that has been reported."""
     strays: Mapping[int, int] = field(default_factory=dict)
-    """By VNI, what it kept for unopened ports when it was stopped or left. They are lost if it restarts."""
+    """By VNI, what it keeps for unopened ports. They are lost if it restarts."""
     former_users: Mapping[int, str] = field(default_factory=dict)
     """As in its report."""
     heard_s: float = 0.0

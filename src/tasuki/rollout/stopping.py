@@ -234,7 +234,6 @@ def _save_counts(given: Situation) -> State:
     state = situation.state
     for node, report in situation.observed.reports.items():
         accounts.absorb(state, node, report, situation.observed.before_restart.get(node), situation.now_s)
-        accounts.note_strays(state, node, report)
     losses.date_reports(situation, given.state, situation.observed.reports)
     if accounts.have_tallies_moved(given.state, state):
         # Without an event, counts alone might not be stored at once.
