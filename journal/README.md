@@ -117,7 +117,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A leader that loses only the store's ports holds requests](bug-a-leader-without-the-store-holds-requests.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bug-a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
-- [A rack that restarts with no leader keeps only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A restore amid failures left one packet uncounted](bug-a-restore-left-a-packet-uncounted.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
@@ -158,6 +157,7 @@ Some of these name a part that is still open.
 - [A packet-out header went unbounded into the state and to endpoints](bug-a-packet-out-header-went-unbounded-into-the-state.md)
 - [A rack's second crash hid the packets that it had reported keeping](bug-a-second-crash-hid-a-racks-strays.md)
 - [A Read that nobody took kept its turn](bug-an-unread-read-kept-its-turn.md)
+- [A rack that restarted with no leader kept only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack's death dropped the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
 - [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)

@@ -11,7 +11,7 @@ builds its own from that note, with the filter on before they are bound. If its 
 **No fix is possible** for a VNI that the rack has never been told of, or that its supervisor has forgotten in a restart of its own: nobody there knows
 whose it is, and the kernel does not say what it dropped.
 
-**Open.** Beyond 16 MB strays are dropped, and counted, where a node buffers 128 MB for a port that it knows. `test_a_restarted_rack_keeps_as_much_as_any_node_buffers` is expected to fail.
+They were [bounded at 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md) at first.
 
 **Test.** `test_the_successor_of_a_crashed_endpoint_knows_its_ports_and_their_senders` and `test_a_restarted_rack_delivers_the_packets_of_a_tenant_with_senders`, in `tests/emulator/node/test_hosts.py`.
 

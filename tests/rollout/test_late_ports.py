@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT
-from tasuki.forwarding.machine.strays import MOST_STRAY_BYTES
+from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.packets import record
 from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
@@ -110,10 +110,10 @@ def test_all_that_a_restarted_rack_has_no_room_for_is_counted_for_its_tenant():
     cluster.deploy("a", "x")
     port = cluster.build("a", "x").chain.service.ports[0]
     before = packet_counts(cluster.leader.state)["a"]["no_path"]
-    assert MOST_STRAY_BYTES < 20_000 * 1400
+    assert MOST_BUFFERED_BYTES < 100_000 * 1400
     cluster.wiring.kill(port.endpoint)
     cluster.wiring.start(port.endpoint)
-    machine, packets = cluster.wiring.processes[port.endpoint].machine, 20_000
+    machine, packets = cluster.wiring.processes[port.endpoint].machine, 100_000
     for _ in range(packets // 100):
         machine.enter(record(0, datagram(port.vni, bytes(1400))) * 100)
         machine.advance()
@@ -122,7 +122,6 @@ def test_all_that_a_restarted_rack_has_no_room_for_is_counted_for_its_tenant():
     assert packet_counts(cluster.leader.state)["a"]["no_path"] - before == packets
 
 
-@pytest.mark.xfail(reason="A rack keeps only 16 MB for ports that it does not know yet.", strict=True)
 def test_a_restarted_rack_keeps_as_much_as_any_node_buffers():
     cluster = Scenario()
     cluster.deploy("a", "x")

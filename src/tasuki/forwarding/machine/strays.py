@@ -16,9 +16,11 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from itertools import chain
 
+from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.packets import STRAY_OVERHEAD_BYTES, record, split_records
 
 MOST_STRAY_BYTES = 16 << 20
+"""For VNIs that nobody has announced. Packets that wait for a port get as much as any that are buffered."""
 UNANNOUNCED_RETRIES = 10
 ANNOUNCED_RETRIES = 100
 _MOST_REMEMBERED_VNIS = 1024
@@ -41,7 +43,7 @@ class Strays:
 
     def __init__(self) -> None:
         self.ports: Mapping[int, str] | None = None
-        self.room_bytes = MOST_STRAY_BYTES
+        self._kept_bytes = 0
         self.lots: dict[int, deque[Lot]] = {}
         # By VNI, those given up since the last config. An invitation may yet tell whose they were.
         self.unclaimed: Counter[int] = Counter()
@@ -90,13 +92,14 @@ class Strays:
         is_awaiting = self.ports is None or any(
             vni in self.lots or vni in self._overflow for vni in self.ports
         )
-        return MOST_STRAY_BYTES if is_awaiting else self.room_bytes
+        return MOST_STRAY_BYTES if is_awaiting else MOST_STRAY_BYTES - self._kept_bytes
 
     def put(self, records: bytes) -> None:
         for mark, datagram in split_records(records):
             vni = int.from_bytes(datagram[4:7], "big")
             self.arrivals += 1
-            if self.room_bytes <= 0:
+            is_awaited = self.ports is None or vni in self.ports
+            if self._kept_bytes >= (MOST_BUFFERED_BYTES if is_awaited else MOST_STRAY_BYTES):
                 is_remembered = vni in self._overflow or len(self._overflow) < _MOST_REMEMBERED_VNIS
                 self._overflow[vni if is_remembered else None] += 1
                 continue
@@ -107,7 +110,7 @@ class Strays:
             lot.records += record(mark, datagram)
             lot.packets += 1
             lot.size_bytes += size_bytes
-            self.room_bytes -= size_bytes
+            self._kept_bytes += size_bytes
 
     def uncounted(self) -> dict[int, int]:
         """Returns how many packets each VNI has here. Those of too many VNIs go under one that is none."""
@@ -122,7 +125,7 @@ class Strays:
 
     def take(self, vni: int) -> deque[Lot]:
         lots = self.lots.pop(vni, deque())
-        self.room_bytes += sum(lot.size_bytes for lot in lots)
+        self._kept_bytes -= sum(lot.size_bytes for lot in lots)
         return lots
 
     def bar(self, vni: int) -> None:
@@ -147,7 +150,7 @@ class Strays:
             oldest_kept = self._retries - (ANNOUNCED_RETRIES if deployment else UNANNOUNCED_RETRIES)
             while lots and lots[0].since < oldest_kept:
                 lot = lots.popleft()
-                self.room_bytes += lot.size_bytes
+                self._kept_bytes -= lot.size_bytes
                 if not deployment and (vni in self.unclaimed or len(self.unclaimed) < _MOST_REMEMBERED_VNIS):
                     self.unclaimed[vni] += lot.packets
                 yield deployment, lot.packets
