@@ -301,6 +301,7 @@ Some of these name a part that is still open.
 - [A reset was taken for death](bug-a-reset-was-taken-for-death.md)
 - [A restart erased a switch's counters, with no remark](bug-crash-erases-counters.md)
 - [A restarted rack forgot its ports and their senders](bug-a-restarted-rack-forgot-its-ports-and-senders.md)
+- [A restarted rack's backlog was all excess](bug-a-restarted-racks-backlog-was-all-excess.md)
 - [A restore amid a drain left copies unloaded for good](bug-a-restore-amid-a-drain-left-copies-unloaded.md)
 - [A restore ended a change of model early](bug-a-restore-ended-a-change-of-model.md)
 - [A restore gave away the room of a way round a dead switch](bug-a-restore-overloads-a-second-detour.md)

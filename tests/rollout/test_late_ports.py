@@ -6,7 +6,8 @@ import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
-from tasuki.forwarding.packets import record
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.packets import EXCESS, MARKER, record, split_records
 from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, is_live, whole_rack
@@ -49,6 +50,30 @@ def test_a_rack_that_was_cut_off_counts_what_was_sent_on_its_new_vni_for_the_ten
     heal(cluster)
     idle(cluster, 1)
     assert cluster.wiring.processes[RACKS[2]].machine.counts()["a"]["no_path"] == before + len(sent)
+
+
+def test_what_a_restarted_rack_has_kept_is_excess_only_beyond_its_ports_demand():
+    """With no port there is no policer, so all of it comes marked. A busy link would drop it."""
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2), pps=10)
+    port, marks = cluster.build("a", "x", racks=(0, 2)).chain.service.ports[0], []
+    cluster.fail_node(RACKS[0], "kill", 100)
+    cluster.wiring.start(RACKS[0])
+    rack = cluster.wiring.processes[RACKS[0]]
+    for _ in range(50):
+        [(_, unmarked)] = split_records(cluster.promises.datagram("a", port, 2))
+        rack.datagrams.append(record(EXCESS, unmarked))
+    take = rack.machine.take
+
+    def take_and_note(*arguments):
+        taken = take(*arguments)
+        for batch in (each for each in taken if isinstance(each, Batch)):
+            marks.extend(bool(tag & EXCESS) for tag, _ in split_records(batch.records) if tag != MARKER)
+        return taken
+
+    rack.machine.take = take_and_note
+    idle(cluster, 5)
+    assert (marks.count(False), marks.count(True)) == (30, 20)
 
 
 def restarted_with_no_leader() -> tuple[Scenario, list]:

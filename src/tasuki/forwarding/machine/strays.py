@@ -17,12 +17,15 @@ from dataclasses import dataclass
 from itertools import chain
 
 from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
-from tasuki.forwarding.packets import STRAY_OVERHEAD_BYTES, record, split_records
+from tasuki.forwarding.node import NodeRoutes
+from tasuki.forwarding.packets import STRAY_OVERHEAD_BYTES, VXLAN_HEADER_BYTES, record, split_records
 
 MOST_STRAY_BYTES = 16 << 20
 """For VNIs that nobody has announced. Packets that wait for a port get as much as any that are buffered."""
 UNANNOUNCED_RETRIES = 10
 ANNOUNCED_RETRIES = 100
+WITHIN_DEMAND_S = 3
+"""So much of a port's demand may have come while its rack restarted. It cannot tell how long that took."""
 _MOST_REMEMBERED_VNIS = 1024
 _OTHER_VNIS = -1
 
@@ -36,6 +39,25 @@ class Lot:
     packets: int = 0
     size_bytes: int = 0
     is_barred: bool = False
+
+
+class Allowance:
+    """What is left of the demand that a port had no chance to use. No policer has judged its strays."""
+
+    def __init__(self, routes: NodeRoutes, vni: int) -> None:
+        numbers = {port.port for port in routes.ports if port.vni == vni}
+        rows = [row for row in routes.demand if row.from_port in numbers]
+        self._packets = WITHIN_DEMAND_S * sum(row.pps for row in rows)
+        self._bytes = WITHIN_DEMAND_S * sum(row.pps * row.packet_bytes for row in rows)
+
+    def spend_on(self, records: bytearray) -> bytes:
+        """Returns these records, with the mark of excess taken from as many as it covers."""
+        marked = []
+        for mark, datagram in split_records(records):
+            self._packets -= 1
+            self._bytes -= len(datagram) - VXLAN_HEADER_BYTES
+            marked.append(record(0 if self._packets >= 0 and self._bytes >= 0 else mark, datagram))
+        return b"".join(marked)
 
 
 class Strays:

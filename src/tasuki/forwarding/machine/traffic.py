@@ -13,7 +13,7 @@ from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, Position, has_room
 from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
-from tasuki.forwarding.machine.strays import Strays
+from tasuki.forwarding.machine.strays import Allowance, Strays
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Stuck
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
@@ -455,14 +455,20 @@ class Traffic:
         self.sort_output()
         for vni, entrance in self._entrances.items():
             if isinstance(vni, int) and entrance.has_input:
-                for lot in self.strays.take_for(vni, entrance.generation.routes.deployment):
-                    if lot.is_barred:
-                        self.count_strays(entrance.generation.routes.deployment, lot.packets)
-                    else:
-                        self.loop.enter(lot.records)
+                self._enter_strays_of(vni, entrance.generation.routes)
         self.loop.keep_strays(self.strays.wanted_bytes)
         self.uncounted = True
         self.sort_output()
+
+    def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
+        if not (lots := self.strays.take_for(vni, routes.deployment)):
+            return
+        allowance = Allowance(routes, vni)
+        for lot in lots:
+            if lot.is_barred:
+                self.count_strays(routes.deployment, lot.packets)
+            else:
+                self.loop.enter(allowance.spend_on(lot.records))
 
     def former_users(self) -> dict[int, str]:
         """Returns whose each VNI was that has no open port, for as long as that is remembered."""

@@ -1,0 +1,15 @@
+# A restarted rack's backlog was all excess
+
+**Seen.** A tester of the operator's tools upgraded a cluster under one flow at a third of its demand, which had a queue on a link. Some 25 to 60 packets
+were dropped as `over_demand`, in 2 of 5 upgrades, and in 3 of a developer's 4.
+
+**Cause.** What hosts send while a rack restarts comes before its port has a policer, and was all marked as excess. A link with a queue drops that.
+
+**Fix.** As the port opens, the mark is taken from up to 3 s of its demand. Four more upgrades dropped nothing.
+
+**Test.** `test_what_a_restarted_rack_has_kept_is_excess_only…` in `tests/rollout/test_late_ports.py`.
+
+**Cost.** A port that opens may bring in 3 s of its demand at once. The rack cannot tell how long it was away, so after a longer outage the rest is still excess.
+
+**Open.** In 4 of the tester's 5 upgrades, packets of that flow also arrived out of order after the racks' restart, though in order at the register. The
+developer's eight runs did not show it, and it is untraced. New routes may have passed the old ones' queue.
