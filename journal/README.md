@@ -119,6 +119,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A restore amid failures left one packet uncounted](bug-a-restore-left-a-packet-uncounted.md)
+- [The hand-over of a register takes route entries that nobody reserved](bug-hand-overs-take-unreserved-entries.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)

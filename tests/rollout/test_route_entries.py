@@ -2,6 +2,8 @@
 
 from dataclasses import replace
 
+import pytest
+
 from tasuki.fabric import Fabric
 from tasuki.forwarding.packets import TAGS
 from tasuki.place import Occupancy, gate
@@ -71,3 +73,15 @@ def test_the_bypasses_of_a_repair_leave_entries_for_the_next_generation():
     cluster.until(lambda: cluster.leader.state.generations_of("a")[0].number > hit.number)
     assert cluster.submit("a", "x", racks=racks, copies=1, entries="new") is None
     cluster.until(lambda: cluster.deployment("a").live_version == 2)
+
+
+@pytest.mark.xfail(reason="No entries are reserved for handing registers over.", strict=True)
+def test_an_edit_goes_live_after_a_register_has_moved_to_switches_with_no_entry_to_spare():
+    links = "wp99 wq99 wr99 wt99 pq99 rq99 pt99 rt99 pr99 qt99 pe99 qe99 re99 te99"
+    made = fabric(links, "pqrt", a_rack="w", b_rack="e")
+    cluster = Scenario(with_entries(made, p=8, q=8, r=8, t=8))
+    cluster.deploy("a", "X", blocks=2)
+    assert cluster.submit("a", "Y", blocks=9) is None
+    cluster.wait(7)
+    assert cluster.submit("a", "Y", blocks=9, entries="new") is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 3, within_s=15)
