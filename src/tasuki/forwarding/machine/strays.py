@@ -18,7 +18,13 @@ from itertools import chain
 
 from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.node import NodeRoutes
-from tasuki.forwarding.packets import STRAY_OVERHEAD_BYTES, VXLAN_HEADER_BYTES, record, split_records
+from tasuki.forwarding.packets import (
+    RECORD_HEADER,
+    STRAY_OVERHEAD_BYTES,
+    VXLAN_HEADER_BYTES,
+    record,
+    split_records,
+)
 
 MOST_STRAY_BYTES = 16 << 20
 """For VNIs that nobody has announced. Packets that wait for a port get as much as any that are buffered."""
@@ -50,14 +56,17 @@ class Allowance:
         self._packets = WITHIN_DEMAND_S * sum(row.pps for row in rows)
         self._bytes = WITHIN_DEMAND_S * sum(row.pps * row.packet_bytes for row in rows)
 
-    def spend_on(self, records: bytearray) -> bytes:
-        """Returns these records, with the mark of excess taken from as many as it covers."""
-        marked = []
-        for mark, datagram in split_records(records):
+    def spend_on(self, records: bytearray) -> None:
+        """Takes the mark of excess from as many of these records as it covers, and looks at no others."""
+        at = 0
+        while at < len(records) and self._packets >= 1:
+            length, _ = RECORD_HEADER.unpack_from(records, at)
             self._packets -= 1
-            self._bytes -= len(datagram) - VXLAN_HEADER_BYTES
-            marked.append(record(0 if self._packets >= 0 and self._bytes >= 0 else mark, datagram))
-        return b"".join(marked)
+            self._bytes -= length - VXLAN_HEADER_BYTES
+            if self._bytes < 0:
+                return
+            RECORD_HEADER.pack_into(records, at, length, 0)
+            at += RECORD_HEADER.size + length
 
 
 class Strays:

@@ -468,7 +468,8 @@ class Traffic:
             if lot.is_barred:
                 self.count_strays(routes.deployment, lot.packets)
             else:
-                self.loop.enter(allowance.spend_on(lot.records))
+                allowance.spend_on(lot.records)
+                self.loop.enter(lot.records)
 
     def former_users(self) -> dict[int, str]:
         """Returns whose each VNI was that has no open port, for as long as that is remembered."""
