@@ -9,6 +9,7 @@ import sys
 from contextlib import ExitStack, closing
 from dataclasses import replace
 
+import httpx
 import pytest
 
 from tasuki import api
@@ -399,6 +400,17 @@ def test_so_it_is_with_its_fabric_for_an_orchestrator_that_was_started_with_anot
         tasuki("store", "restore", tmp_path / "file", "--yes", *here).check_returncode()
         cluster.signal(signal.SIGCONT, bystander)
         assert client.fabric().mtu_bytes == 9000
+
+
+def test_a_leader_is_ready_after_a_restore_although_a_switch_is_powered_off(tmp_path):
+    """A planned stop is waited for only while its leader is ready."""
+    fabric, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
+    with running_cluster(fabric, here[1], orchestrators=1) as cluster:
+        cluster.stop(min(fabric.switches))
+        tasuki("store", "backup", tmp_path / "file", *here).check_returncode()
+        tasuki("store", "restore", tmp_path / "file", "--yes", *here).check_returncode()
+        [url] = cluster.state.read_info().api
+        eventually(lambda: httpx.get(f"{url}/readyz", trust_env=False).is_success)
 
 
 def test_so_it_is_while_the_controllers_are_out_of_reach(tmp_path):

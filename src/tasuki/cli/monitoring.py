@@ -24,7 +24,7 @@ def prometheus(folder: Annotated[Path, typer.Argument(help="The folder to write.
 
     import yaml
 
-    from tasuki.cluster.state import StateFolder, replace_file
+    from tasuki.cluster.state import StateFolder, replace_file, shut_out_writers
 
     cluster = StateFolder(state).read_info()
     job = {
@@ -36,12 +36,13 @@ def prometheus(folder: Annotated[Path, typer.Argument(help="The folder to write.
         "static_configs": [{"targets": [urlsplit(url).netloc for url in cluster.api]}],
     }
     folder.mkdir(parents=True, exist_ok=True)
+    shut_out_writers(folder)  # Whoever can change the configuration can have the token sent to them.
     if cluster.authority:
         job["tls_config"] = {"ca_file": "authority.pem"}
-        (folder / "authority.pem").write_bytes(Path(cluster.authority).read_bytes())
+        replace_file(folder / "authority.pem", Path(cluster.authority).read_bytes())
     timing = {"scrape_interval": "5s", "evaluation_interval": "5s"}
     configuration = {"global": timing, "rule_files": [ALERTS.name], "scrape_configs": [job]}
-    (folder / "prometheus.yml").write_text(yaml.safe_dump(configuration, sort_keys=False))
-    (folder / ALERTS.name).write_bytes(ALERTS.read_bytes())
+    replace_file(folder / "prometheus.yml", yaml.safe_dump(configuration, sort_keys=False).encode())
+    replace_file(folder / ALERTS.name, ALERTS.read_bytes())
     replace_file(folder / "token", cluster.token.encode())
     typer.echo(f"Wrote {folder}. Run `prometheus --config.file {folder / 'prometheus.yml'}`.")

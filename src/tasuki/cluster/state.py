@@ -129,7 +129,7 @@ class StateFolder:
 
         The folder itself stays readable if it was, since it may hold other things too.
         """
-        self._shut_out_writers()
+        shut_out_writers(self.path)
         for pattern in (*_OWN_ENTRIES, *_OTHER_OWN_ENTRIES):
             for entry in self.path.glob(pattern):
                 _require_ours(entry, entry.lstat().st_uid)
@@ -142,18 +142,6 @@ class StateFolder:
         finally:
             os.umask(earlier_umask)
 
-    def _shut_out_writers(self) -> None:
-        """Whoever may write to the folder could put a file of theirs in place of any of ours."""
-        status = self.path.stat()
-        mode = stat.S_IMODE(status.st_mode)
-        if mode & stat.S_IWOTH and mode & stat.S_ISVTX:
-            raise ConflictError(f"{self.path} is shared by all users. Give the cluster a folder of its own.")
-        _require_ours(self.path, status.st_uid)
-        # A group that root has given a folder of its own to is left to root.
-        writers = stat.S_IWOTH | (stat.S_IWGRP if status.st_uid == os.geteuid() else 0)
-        if mode & writers:
-            self.path.chmod(mode & ~writers)
-
     @contextmanager
     def socket_path(self) -> Iterator[str]:
         """Where the supervisor listens. A socket's path has 107 bytes at most, hence the detour."""
@@ -162,6 +150,19 @@ class StateFolder:
             yield f"/proc/self/fd/{folder}/supervisor.sock"
         finally:
             os.close(folder)
+
+
+def shut_out_writers(folder: Path) -> None:
+    """Whoever may write to the folder could put a file of theirs in place of any of ours."""
+    status = folder.stat()
+    mode = stat.S_IMODE(status.st_mode)
+    if mode & stat.S_IWOTH and mode & stat.S_ISVTX:
+        raise ConflictError(f"{folder} is shared by all users. Give Tasuki a folder of its own.")
+    _require_ours(folder, status.st_uid)
+    # A group that root has given a folder of its own to is left to root.
+    writers = stat.S_IWOTH | (stat.S_IWGRP if status.st_uid == os.geteuid() else 0)
+    if mode & writers:
+        folder.chmod(mode & ~writers)
 
 
 def _require_ours(path: Path, owner: int) -> None:

@@ -130,7 +130,8 @@ async def check_health() -> dict[str, bool]:
 async def check_readiness(request: Request) -> dict[str, bool]:
     """This orchestrator leads, and has heard from every node."""
     leader = await access.confirmed_leader(request)
-    booted = (leader.state.node(name).boot for name in leader.network.fabric.neighbours)
+    state = leader.state  # A restore forgets the nodes' boots, and keeps their tallies.
+    booted = (state.node(name).boot or name in state.tallies for name in leader.network.fabric.neighbours)
     if not (leader.situation().observed.is_complete and all(booted)):
         raise UnavailableError("Some nodes have not been heard from yet.")
     return {"ready": True}
