@@ -5,12 +5,15 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 
-from tasuki.cluster import Role, RunningCluster, running_cluster
+from tasuki.cluster import Role, RunningCluster, StateFolder, running_cluster
+from tasuki.control import recovery
 from tasuki.fabric import dump_fabric
+from tasuki.store import read_backup
 from tasuki.workload import clos
 from tests.support.waiting import eventually
 
@@ -78,6 +81,37 @@ def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
     # With its only leader paused, a planned stop can save nothing, and says so.
     assert supervisor.returncode == (1 if number == signal.SIGINT else -number)
     eventually(lambda: not any(map(is_alive, pids)))
+
+
+def test_two_signals_at_once_make_one_planned_stop(tmp_path):
+    (tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
+    with subprocess.Popen([*TASUKI, "up", tmp_path / "fabric.json", "--state", tmp_path]) as supervisor:
+        try:
+            eventually(lambda: (tmp_path / "cluster.json").exists() or supervisor.poll() is not None)
+        finally:
+            for number in (signal.SIGSTOP, signal.SIGINT, signal.SIGTERM, signal.SIGCONT):
+                os.kill(supervisor.pid, number)
+    assert supervisor.returncode == 0
+    tasuki("store", "backup", tmp_path / "backup", "--state", tmp_path).check_returncode()
+    assert recovery.state_of(read_backup(tmp_path / "backup")).is_stopped
+
+
+def test_a_folder_is_taken_only_once_the_last_supervisors_processes_have_ended(tmp_path, monkeypatch):
+    """The fork server ends them when its input closes, which this puts off until the folder is awaited."""
+    (tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
+    with subprocess.Popen([*TASUKI, "up", tmp_path / "fabric.json", "--state", tmp_path]) as supervisor:
+        try:
+            eventually(lambda: (tmp_path / "cluster.json").exists() or supervisor.poll() is not None)
+            switch = RunningCluster(tmp_path).processes()[SWITCH].pid
+            fork_server = int(Path(f"/proc/{switch}/stat").read_text().rpartition(") ")[2].split()[1])
+            orders = Path(f"/proc/{fork_server}/fd/0").open("wb")  # noqa: SIM115
+        finally:
+            supervisor.kill()
+    with orders, monkeypatch.context() as patch:
+        patch.setattr(time, "sleep", lambda _: orders.close())
+        with StateFolder(tmp_path).held():
+            assert orders.closed
+    eventually(lambda: not is_alive(switch))
 
 
 def has_semaphores(pid):

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import os
 import signal
 import ssl
@@ -50,6 +51,8 @@ _PLANNED_STOP_S = 15.0
 """A planned stop is given up after this long with no leader at work on it. That is enough to elect one."""
 _ASK_IF_LEADING_EVERY_S = 1.0
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_SAME_SIGNAL_S = 0.5
+"""A wrapper such as `timeout` passes on a Ctrl-C that this process has had from the terminal already."""
 _NO_ORCHESTRATOR = "Every orchestrator is kept down, so none could save the registers and the latest counts."
 _CUT_SHORT = "The planned stop was cut short. Registers that it had not saved are lost, and so reported."
 
@@ -107,7 +110,7 @@ class Service:
             raise TasukiError(self._unsaved)
 
     async def _serve(self, blueprint: Blueprint, inheritance: Inheritance | None) -> None:
-        self._listen_for_stop()
+        self._listen_for_stop(is_to_save=len(blueprint.machines) == 1)
         is_checked = inheritance is not None or len(blueprint.machines) == 1
         if not is_checked:  # If the others are up, a version that cannot work with them starts nothing.
             async with http_client(blueprint, self._state) as client:
@@ -137,7 +140,6 @@ class Service:
             tasks.create_task(self._trim_logs())
             await self._told_to_stop.wait()
             if len(blueprint.machines) == 1:
-                self._unsaved = _CUT_SHORT
                 self._unsaved = await self._save_what_switches_hold()
             raise asyncio.CancelledError  # This ends every task and process, as a second signal does.
 
@@ -187,19 +189,22 @@ class Service:
         await self._supervisor.start_all()
         return tasks
 
-    def _listen_for_stop(self) -> None:
+    def _listen_for_stop(self, *, is_to_save: bool) -> None:
         """A signal begins a planned stop. One before any traffic can flow, or a second, ends all at once.
 
         An earlier version that has handed over has blocked the signals.
         """
         loop, serving = asyncio.get_running_loop(), asyncio.current_task()
+        told_s = -math.inf
 
         def stop() -> None:
+            nonlocal told_s
             if self._conduct.stop_with_stdin:
                 loop.remove_reader(sys.stdin)
             if (self._is_ready or self._may_carry_traffic) and not self._told_to_stop.is_set():
                 self._told_to_stop.set()
-            elif serving and not serving.cancelling():
+                told_s, self._unsaved = loop.time(), _CUT_SHORT if is_to_save else None
+            elif serving and not serving.cancelling() and loop.time() > told_s + _SAME_SIGNAL_S:
                 serving.cancel()
 
         for number in _STOP_SIGNALS:

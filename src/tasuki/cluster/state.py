@@ -4,6 +4,7 @@ import fcntl
 import os
 import shutil
 import stat
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -17,6 +18,7 @@ import msgspec
 from tasuki.errors import ConflictError, NotFoundError
 from tasuki.private_files import create_private
 
+_PROCESSES_END_WITHIN_S = 10.0
 _LONGEST_LOG_BYTES = 32 << 20
 _OWN_ENTRIES = ("blueprint.json", "keys.json", "store.db*", "disks", "logs", "tls", "lock")
 _OTHER_OWN_ENTRIES = ("machine-code", "store-*.json", "inheritance.json", "supervisor.sock")
@@ -113,12 +115,32 @@ class StateFolder:
             (self.path / "logs").mkdir(exist_ok=True)
             if not is_running:
                 self.info_file.unlink(missing_ok=True)
+                self._await_last_processes()
             self.lock = lock.fileno()
             try:
                 yield
             finally:
                 self.lock = None
                 self.info_file.unlink(missing_ok=True)
+
+    def mark_as_in_use(self) -> None:
+        """Keep the next supervisor waiting until this process, and those that it forks, have ended."""
+        fcntl.flock(os.open(self.path / "logs", os.O_RDONLY), fcntl.LOCK_SH)
+
+    def _await_last_processes(self) -> None:
+        """Those of a supervisor that was killed take a moment to end, and have their ports until then."""
+        logs, give_up_at_s = (
+            os.open(self.path / "logs", os.O_RDONLY),
+            time.monotonic() + _PROCESSES_END_WITHIN_S,
+        )
+        try:
+            while time.monotonic() < give_up_at_s:
+                with suppress(BlockingIOError):
+                    fcntl.flock(logs, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    return
+                time.sleep(0.05)
+        finally:
+            os.close(logs)
 
     def _open_lock(self, inherited: int | None) -> TextIO:
         return (self.path / "lock").open("w") if inherited is None else os.fdopen(inherited, "w")

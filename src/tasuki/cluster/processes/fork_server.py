@@ -57,6 +57,8 @@ class ForkServer:
     def serve(self, *, warm: bool) -> None:
         """One that is `warm` gets ready for nodes at once, so that the first to restart is not away long."""
         _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        with suppress(OSError):
+            self._state.mark_as_in_use()
         # Children inherit the mask, so this one waits until the child is ready for it.
         signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL])
         # A service manager sends SIGTERM to every process at once, and this one must stay to clear up.
