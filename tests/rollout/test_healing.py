@@ -3,10 +3,11 @@
 import pytest
 
 from tasuki.forwarding.machine.dead_ends import NEW_ROUTES_WAIT_TICKS
-from tasuki.rollout import intent
+from tasuki.rollout import AdminState, intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_partitions import RACKS, cut_off, idle, whole_rack
+from tests.simulator.promises import Packet
 
 
 def healed_but_unheard(segments: str, *, is_a_pod: bool, next_segments: str) -> Scenario:
@@ -49,8 +50,7 @@ def test_its_packets_to_itself_go_on_if_no_routes_come():
     assert cluster.promises.packets[-1].delivered
 
 
-@pytest.mark.xfail(reason="A switch that is to be emptied keeps no packets for silent ones.", strict=True)
-def test_packets_for_a_rack_whose_cut_has_healed_outlast_a_drain_of_the_switch_that_they_wait_on():
+def draining_what_buffers_for_a_healed_rack() -> tuple[Scenario, list[Packet]]:
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x")
     cut_off(cluster, whole_rack(cluster, RACKS[-1]))
@@ -63,7 +63,41 @@ def test_packets_for_a_rack_whose_cut_has_healed_outlast_a_drain_of_the_switch_t
     in_reach = cluster.fabric.switches.keys() - cluster.out_of_reach
     holders = tuple(name for name in sorted(in_reach) if any(g.buffered for g in progress[name].values()))
     cluster.change(intent.request_maintenance, "m", holders, "operator", allow_drops=False)
+    return cluster, sent
+
+
+def test_packets_for_a_rack_whose_cut_has_healed_outlast_a_drain_of_the_switch_that_they_wait_on():
+    cluster, sent = draining_what_buffers_for_a_healed_rack()
     idle(cluster, 1)
     cluster.out_of_reach.clear()
     idle(cluster, 10)
+    assert all(packet.delivered for packet in sent)
+
+
+def test_that_drain_ends_even_if_the_control_plane_never_reaches_the_rack():
+    cluster, _ = draining_what_buffers_for_a_healed_rack()
+    cluster.wait(25)
+    asked = cluster.leader.state.maintenance["m"].switches
+    assert {cluster.situation.admin_state(switch) for switch in asked} == {AdminState.DRAINED}
+
+
+@pytest.mark.xfail(reason="Only the copies of a version's own placement are used.", strict=True)
+def test_flows_that_lose_every_copy_go_on_by_a_switch_that_still_has_their_segment():
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    build = cluster.build("a", "x")
+    near = {switch for rack in RACKS for switch in cluster.fabric.neighbours[rack]}
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(near)))
+    cluster.settle()
+    [[former, *_]] = cluster.leader.state.current("a").hosts
+    cluster.change(intent.request_maintenance, "m", (former,), "operator", allow_drops=False)
+    cluster.settle()
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.settle()
+    [hosts] = cluster.leader.state.current("a").hosts
+    if former in hosts or not cluster.situation.loaded(former):
+        pytest.fail("The former host was to be left with its segment.")
+    cut_off(cluster, set(hosts))
+    idle(cluster, 2)
+    sent = send_across(cluster, 20)
+    idle(cluster, 15)
     assert all(packet.delivered for packet in sent)

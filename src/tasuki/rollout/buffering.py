@@ -17,6 +17,7 @@ import dataclasses
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cache, partial
 from itertools import permutations
 from typing import NamedTuple
 
@@ -441,6 +442,7 @@ class _Outlook:
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)
+        self._likely_awake = cache(partial(_likely_awake, situation))
         self._dead_links = situation.dead_links()
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
@@ -467,8 +469,12 @@ class _Outlook:
         return self._has_route(wait, self._returning | switches, self._dead_links)
 
     def has_route_if_silent_wake(self, wait: Wait) -> bool:
-        can_hold_packets = wait.node not in self._outage.draining
-        return can_hold_packets and self._has_route(wait, self._returning | self._silent)
+        if wait.node not in self._outage.draining:
+            return self._has_route(wait, self._returning | self._silent)
+        # It keeps its drain waiting, until the next sweeps, only for switches that answer their neighbours.
+        awake = self._likely_awake()
+        returning = self._returning - self._outage.draining
+        return bool(awake) and self._has_route(wait, returning | awake, self._dead_links)
 
     def _has_route(
         self, wait: Wait, returning: frozenset[str], held_down: frozenset[frozenset[str]] = frozenset()
