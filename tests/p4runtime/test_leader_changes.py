@@ -5,6 +5,7 @@ import socket
 import sqlite3
 import time
 from contextlib import ExitStack, closing
+from dataclasses import replace
 
 import grpc
 import pytest
@@ -15,6 +16,7 @@ from grpclib.exceptions import GRPCError
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.cluster.etcd import find_etcd
+from tasuki.fabric import dump_fabric
 from tasuki.forwarding.cpu_port import LONGEST_WAIT_S
 from tasuki.wire.p4runtime import calls, relay
 from tests.p4runtime import test_externs
@@ -185,6 +187,30 @@ def test_so_they_do_a_change_of_leader(switch, tmp_path):
     assert [next_packet() for _ in range(5)] == [frame(9, mark=mark) for mark in range(5)]
     switch.send(frame(9, mark=5))
     assert next_packet() == frame(9, mark=5)
+
+
+ASKED_BY_NOBODY = pytest.mark.xfail(
+    reason="Only the orchestrator that closed the routes knows their hosts.", strict=False
+)
+
+
+@pytest.mark.parametrize("change", ["of the fabric", pytest.param("of the leader", marks=ASKED_BY_NOBODY)])
+def test_a_digest_outlasts_an_edit_and_then_a_change(tmp_path, change):
+    named = [{"digest": "stranger_t", "config": {"max_timeout_ns": 10**12, "max_list_size": 2}}]
+    with running_rig(tmp_path) as rig, ExitStack() as stack:
+        switch = deployed(rig, stack, entries={"digest_entries": named}, **externs.KEYS)
+        test_externs.findings(switch, externs.frame(5))
+        switch.deploy(entries={"digest_entries": [*named, {"digest": "alarm_t"}]}, **externs.KEYS)
+        time.sleep(2)  # Its old routes are closed by now. If they are not, the test is only easier.
+        if change == "of the fabric":
+            faster = replace(FABRIC.links[0], mbps=2 * FABRIC.links[0].mbps)
+            rig.client.apply_fabric(dump_fabric(replace(FABRIC, links=(faster, *FABRIC.links[1:]))))
+            rig.client.wait_for_fabric()
+        else:
+            rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
+        controller = switch.primary()
+        test_externs.findings(switch, externs.frame(6), externs.frame(7))
+        assert [b"\5", b"\1"] in members_of(controller.receive().digest)
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])

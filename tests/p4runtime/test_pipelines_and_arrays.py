@@ -188,7 +188,6 @@ def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_
     assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]
 
 
-@pytest.mark.xfail(reason="Only the segments of the present routes are asked for their digests.")
 def test_a_digest_outlasts_an_edit_that_ends_before_its_controller_is_back(new_switch):
     config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 2}
     named = [{"digest": "stranger_t", "config": config}]

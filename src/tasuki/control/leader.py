@@ -21,6 +21,7 @@ from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
+from tasuki.control.former_hosts import FormerHosts
 from tasuki.control.repeats import Compilations, KeptCompilations, SharedAnswers
 from tasuki.control.request import Request, read_request
 from tasuki.control.saving import Checkpoints, read_cells
@@ -115,6 +116,8 @@ class Leader:
         workers: Workers,
         state: State,
         stored: Mapping[str, bytes],
+        *,
+        former_hosts: FormerHosts | None = None,
     ) -> None:
         self.term = term
         self._clock = SteadyClock()
@@ -137,6 +140,7 @@ class Leader:
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
+        self.former_hosts = former_hosts or FormerHosts()
         self._target_compiler = settings.target_compiler
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
@@ -380,6 +384,7 @@ class Leader:
         await self.term.commit(ledger.changes(before, after))
         self._post(reconciler.Saved())
         self.timings.note_change(before, after)
+        self.former_hosts.note_change(before, after)
         new_serials = itertools.takewhile(lambda serial: serial > before.serial, reversed(after.events))
         for event in map(after.events.__getitem__, sorted(new_serials)):
             log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)

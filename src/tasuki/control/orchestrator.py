@@ -152,7 +152,15 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
         solvers.follow(await asyncio.to_thread(topology.planned))
         homes = topology.homes.items()
         server.settings.directory.learn({name: _addresses(home) for name, home in homes if home.addresses})
-    leader = Leader(term, solvers.network, server.settings, solvers.workers, state, stored)
+    leader = Leader(
+        term,
+        solvers.network,
+        server.settings,
+        solvers.workers,
+        state,
+        stored,
+        former_hosts=server.former_hosts,
+    )
     del stored  # It would keep every record that is compacted later.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())

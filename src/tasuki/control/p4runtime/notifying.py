@@ -43,6 +43,7 @@ _LOOK_AGAIN_S = 0.1
 _LINGER_S = 4.0
 """For how long a host is still asked for its last digests, once it has left the routes, beside the time that
 they are gathered. A later leader is given those of the 3 s before the last question, so this is longer."""
+_WAIT_FOR_FORMER_HOSTS_S = 1.0
 _REMEMBERED_HOSTS = 4096
 _PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 
@@ -109,6 +110,8 @@ class _DigestPump:
         self._looked_s = -math.inf
         """When it last looked at the routes for a controller. A host that joins was not missed before."""
         self._fetches: dict[_Host, asyncio.Task[None]] = {}
+        self._unasked: set[_Host] = set()
+        """Former hosts that have yet to answer. Their digests are older, and so are to be sent first."""
         self._wanted_s: dict[_Host, float] = {}
         self._fetched_through_us: LRUCache[_Host, int] = LRUCache(_REMEMBERED_HOSTS)
         """A host that returns to the routes still has the digests that it gave before."""
@@ -123,9 +126,11 @@ class _DigestPump:
             wake_s = time.monotonic() + _LOOK_AGAIN_S
             digests = await self._wanted_digests()
             if digests:
-                await self._learn_layouts()
+                await self._learn_layouts(self._former_hosts())
             hosts = _hosts_of(self._switch, {digest.table for digest in digests}) if digests else set()
-            self._fetch_from({host for host in hosts if host.segment in self._layouts})
+            former = self._former_hosts().keys() - hosts if digests else set()
+            self._unasked |= {host for host in former if host.segment in self._layouts}
+            self._fetch_from({host for host in hosts | former if host.segment in self._layouts})
             fetched, self._fetched = self._fetched, {}
             for gone in self._lists.keys() - {digest.id for digest in digests} if digests else ():
                 del self._lists[gone]
@@ -152,16 +157,31 @@ class _DigestPump:
             return []
         return [digest for digest in (await _pipeline(self._switch)).digests.values() if digest.table]
 
-    async def _learn_layouts(self) -> None:
+    def _former_hosts(self) -> dict[_Host, int]:
+        """Find those that may have left the routes while it was not looking, each with its version."""
+        if self._looked_s > -math.inf:
+            return {}
+        found = self._switch.leader.former_hosts.of(self._switch.found.id)
+        return {_Host(*host): version for host, version in found.items()}
+
+    async def _learn_layouts(self, former: Mapping[_Host, int]) -> None:
         """Note those of each segment that is routed or still asked. The version that serves wins."""
         switch, state = self._switch, self._switch.leader.state
         layouts = {host.segment: self._layouts[host.segment] for host in self._fetches}
         routed = [state.release(each.release) for each in state.generations_of(switch.found.id)]
+        versions = [(host.segment, version) for host, version in former.items()]
         for release in filter(None, (*routed, switch.serving)):
-            if version_key(switch.found.id, release.version) in switch.leader.state.versions:
-                digests = (await switch.config(release.version)).pipeline.digests.values()
-                by_table = {digest.table: digest.layout for digest in digests}
-                layouts.update((segment.id, by_table) for segment in release.chain.segments)
+            versions += [(segment.id, release.version) for segment in release.chain.segments]
+        by_version: dict[int, dict[str | None, str]] = {}
+        for segment, version in versions:
+            if (
+                version not in by_version
+                and version_key(switch.found.id, version) in switch.leader.state.versions
+            ):
+                digests = (await switch.config(version)).pipeline.digests.values()
+                by_version[version] = {digest.table: digest.layout for digest in digests}
+            if version in by_version:
+                layouts[segment] = by_version[version]
         self._layouts = layouts
 
     async def _send(self, digest: Digest, fetched: list[Values]) -> float:
@@ -197,6 +217,7 @@ class _DigestPump:
             if not self._receivers or now_s > self._wanted_s[host] + _LINGER_S + self._longest_gathering_s:
                 self._fetches.pop(host).cancel()
                 del self._wanted_s[host]
+                self._unasked.discard(host)
         for host in hosts - self._fetches.keys():
             self._fetches[host] = self._tasks.create_task(self._keep_fetching(host, self._looked_s))
         self._looked_s = now_s if self._receivers else -math.inf
@@ -210,6 +231,9 @@ class _DigestPump:
         return times_us
 
     async def _keep_fetching(self, host: _Host, joined_s: float) -> None:
+        deadline_s = time.monotonic() + _WAIT_FOR_FORMER_HOSTS_S
+        while self._unasked and host not in self._unasked and time.monotonic() < deadline_s:  # noqa: ASYNC110
+            await asyncio.sleep(_LOOK_AGAIN_S)
         while True:
             await self._switch.controllers.outlast_doubt()
             after_us = self._fetched_through_us.get(host, 0)
@@ -221,8 +245,10 @@ class _DigestPump:
                     *host, after_us, gathered_us, read_for_us
                 )
             except _PASSING_ERRORS:
+                self._unasked.discard(host)
                 await asyncio.sleep(_LOOK_AGAIN_S)
                 continue
+            self._unasked.discard(host)
             self._fetched_through_us[host] = fetched.through_us
             if count := sum(len(each) * weight_of(each[0]) for each in fetched.by_table.values() if each):
                 for table, messages in fetched.by_table.items():
