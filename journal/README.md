@@ -160,6 +160,7 @@ Some of these name a part that is still open.
 - [A Read that nobody took kept its turn](bug-an-unread-read-kept-its-turn.md)
 - [A rack that restarted with no leader kept only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack's death dropped the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
+- [A register of no bits took no room](bug-a-register-of-no-bits-took-no-room.md)
 - [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
@@ -471,6 +472,7 @@ Some of these name a part that is still open.
 - [Listed rows did not come in the order in which they win](bug-listed-rows-changed-their-order.md)
 - [Listing entries silenced the leader](bug-listing-groups-silenced-the-leader.md)
 - [Many skips made segments that could not be loaded](bug-many-skips-made-unloadable-segments.md)
+- [Many unused registers hung every leader](bug-many-unused-registers-hung-every-leader.md)
 - [Narrowing a tenant's VNIs opened its ports to strangers](bug-senders-followed-the-range.md)
 - [New routes came faster than old ones closed](bug-routes-came-faster-than-they-closed.md)
 - [Nothing restarted an orchestrator that hung](bug-a-hung-orchestrator-stayed-hung.md)

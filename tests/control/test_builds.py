@@ -144,6 +144,15 @@ def test_the_cells_that_unused_registers_keep_are_bounded(monkeypatch):
     assert reason.subjects == ("ingress.latest",)
 
 
+def test_so_is_their_number():
+    document, names = deployment(10), [f"r{number}" for number in range(1025)]
+    arrays = [{"name": name, "id": 10 + at, "size": 1, "bitwidth": 8} for at, name in enumerate(names)]
+    document["program"]["register_arrays"] += arrays
+    document["entries"]["register_entries"] = [{"register": name, "value": 1} for name in names]
+    (reason,) = compiled(document).reasons
+    assert (reason.needed, reason.available) == (1025, 1024)
+
+
 def test_a_register_keeps_its_presets_through_versions_that_only_declare_it():
     first, idle = compiled(preset(deployment(10), 5)), only_declaring()
     second = compiled(idle, first)

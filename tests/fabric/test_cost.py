@@ -90,3 +90,9 @@ def test_only_arrays_that_are_used_are_needed_and_their_users_keep_their_order()
     nodes = [step("first", p4.Count("seen", A), then="second"), step("second", p4.Count("seen", B))]
     assert needs_of(program(nodes)).arrays == (ArrayNeed("seen", 1),)
     assert gaps(nodes) == {("first", "second"): 0}
+
+
+def test_a_register_of_no_bits_takes_the_room_of_one():
+    """A switch keeps a word for each cell all the same."""
+    empty, narrow = (array_need(p4.Array("a", "register", 10**8, bits)) for bits in (0, 1))
+    assert empty == narrow

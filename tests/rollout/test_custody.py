@@ -7,7 +7,16 @@ import pytest
 
 from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, State, Totals, intent, maintenance_progress, reconciler, restoring
+from tasuki.rollout import (
+    AdminState,
+    State,
+    Totals,
+    custody,
+    intent,
+    maintenance_progress,
+    reconciler,
+    restoring,
+)
 from tasuki.rollout.accounts import packet_counts
 from tasuki.rollout.totals import add_to_totals
 from tasuki.store import Backup
@@ -17,6 +26,7 @@ from tests.rollout.test_failures import fail, lost_since
 from tests.rollout.test_partitions import cut_off
 from tests.rollout.test_stops import restart_all, restore, start
 from tests.rollout.test_waits import reprogram, slow_cluster
+from tests.support.steps import counted_steps
 
 REGISTER = "a:r0"
 
@@ -388,6 +398,18 @@ def test_a_register_that_a_version_declares_and_does_not_use_keeps_its_cells_and
     cluster.deploy("a", "X")
     expect_counting_to_go_on(cluster)
     assert not losses(cluster)
+
+
+def test_the_leaders_work_grows_only_in_proportion_to_the_registers_that_are_declared():
+    cluster, count = counting_cluster(), 1000
+    (register,), current = cluster.build("a", "X").registers, cluster.leader.state.current("a")
+    unused = tuple(replace(register, id=f"a:unused{number}") for number in range(count))
+    situation, release = cluster.situation.draft(), cluster.leader.state.release(current.release)
+    key = next(key for key, each in situation.state.releases.items() if each is release)
+    situation.state.releases[key] = replace(release, build=replace(release.build, unused_registers=unused))
+    with counted_steps() as steps:
+        custody.release_keepers(situation, replace(current, keepers={each.id: () for each in unused}))
+    assert len(steps) < 200 * count
 
 
 @pytest.mark.parametrize("ticks", range(4))

@@ -64,7 +64,7 @@ class Target(Protocol):
 TargetCompiler = Callable[[Program], Target]
 """What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
 
-MOST_UNUSED_REGISTER_BYTES = 64 << 20
+MOST_UNUSED_REGISTERS, MOST_UNUSED_REGISTER_BYTES = 1024, 64 << 20
 
 
 def blobs_needed(job: CompileJob) -> set[str]:
@@ -351,12 +351,15 @@ def _unused_registers(
 
 def _refuse_if_too_large(unused: Sequence[Register]) -> Refusal | None:
     """No switch's room bounds these, and the leader keeps their cells."""
+    remedy = "Stop declaring those whose cells are no longer needed."
+    if len(unused) > MOST_UNUSED_REGISTERS:
+        message = f"{len(unused)} unused registers would keep cells, and {MOST_UNUSED_REGISTERS} may."
+        return Refusal((Reason("registers", message, len(unused), MOST_UNUSED_REGISTERS, remedy=remedy),))
     size_bytes = sum(register.size * cell_words(register.width_bits) * 8 for register in unused)
     if size_bytes <= MOST_UNUSED_REGISTER_BYTES:
         return None
     names = tuple(register.name for register in unused)
     message = f"Its {len(names)} registers that no table uses would keep {size_bytes >> 20} MiB of cells."
-    remedy = "Stop declaring those whose cells are no longer needed."
     reason = Reason(
         "registers", message, size_bytes, MOST_UNUSED_REGISTER_BYTES, subjects=names, remedy=remedy
     )

@@ -30,7 +30,7 @@ def table_blocks(table: p4.Table, program: p4.Program) -> tuple[int, int]:
 
 
 def array_need(array: p4.Array) -> ArrayNeed:
-    cell_bits = _CELL_BITS.get(array.kind, array.bits)
+    cell_bits = _CELL_BITS.get(array.kind, max(1, array.bits))
     return ArrayNeed(array.name, _blocks(array.size * cell_bits, SRAM_BLOCK_BITS))
 
 

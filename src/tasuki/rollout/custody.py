@@ -374,10 +374,12 @@ def release_keepers(situation: Situation, current: Generation) -> None:
     if current.stage is not Stage.COMMITTED or not current.keepers:
         return
     remaining, release = {}, situation.state.release(current.release)
+    declared = {each.id for each in release.build.registers} if release else None
+    unused = set(_unused(situation.state, current))
     for register, kept in current.keepers.items():
-        if release and all(each.id != register for each in release.build.registers):
+        if declared is not None and register not in declared:
             continue  # An edit that no switch had to hear of has dropped it.
-        if register in _unused(situation.state, current):
+        if register in unused:
             _book_lost_keepers(situation, current, register)
             is_wanted = bool(needed(situation, current, register))
         else:
