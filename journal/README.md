@@ -156,6 +156,7 @@ Some of these name a part that is still open.
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
 - [A packet-out header went unbounded into the state and to endpoints](bug-a-packet-out-header-went-unbounded-into-the-state.md)
+- [A pause at a drain's flip reordered a flow at its registers](bug-a-pause-in-a-flip-reordered-two-registers.md)
 - [A rack's second crash hid the packets that it had reported keeping](bug-a-second-crash-hid-a-racks-strays.md)
 - [A Read that nobody took kept its turn](bug-an-unread-read-kept-its-turn.md)
 - [A rack that restarted with no leader kept only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)

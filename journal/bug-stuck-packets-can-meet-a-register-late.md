@@ -16,7 +16,7 @@ reordered a flow at its register, and none of 1 to 5.8 s does now.
 
 **What is open.**
 - Within one set of routes [a hop that returns](bug-a-change-of-hop-reordered-a-register.md) and [a backup](bug-a-backup-passed-packets-on-their-way.md) both wait for the old way. They give up after 1.5 s with no answer,
-  and after 15 s of queue. A backup does not wait for packets that a standby has buffered unrun, or that a deposed owner is passing to it.
+  and after 15 s of queue. Packets that a standby still cannot run by then are passed, and not dropped. A backup does not wait for packets that a standby has buffered unrun, or that a deposed owner is passing to it.
 - The drop of overtaken packets is too wide. A buffer does not know by which link a packet came, so an entry that several sources share drops the others' packets too. To know it, each packet's
   origin would need its link, in both packet loops. `test_a_lost_source_costs_another_none_of_its_stuck_packets` is expected to fail.
 - A rack that is invited waits for nothing, so packets that its switches have kept for it come after later ones. They have met their registers in order. To wait would cost it

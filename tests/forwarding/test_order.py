@@ -508,6 +508,51 @@ def test_an_owner_whose_waits_end_together_runs_the_earliest_packets_first():
     assert by_number == [(0, 1), (1, 2)]
 
 
+def resume_both_and_count(scene: Scene) -> list[tuple[int, int]]:
+    """Generation 3 resumes packet 0 on a, and what the owner has held for it in generation 2."""
+    third = through("c", 3)
+    late = third.add("b", Run(0, 1, rank=(1, 0)), {2: (third.add("east", Deliver(2, rank=(1, 0))),)})
+    third.add("a", Resume(1, 0, 0), {0: (third.add("d", Forward(), {0: (late,)}),)})
+    held = third.add("b", Run(0, 1, rank=(2, 0)), {2: (third.add("east", Deliver(2, rank=(2, 0))),)})
+    third.add("b", Resume(2, 0, UNRUN), {0: (third.add("d", Forward(), {0: (held,)}),)})
+    scene.prepare(third.routes())
+    scene.commit("west", "tenant", (1, 2, 3))
+    ticks(scene, 4)
+    return sorted((packet.number, packet.steps[0].counts["count"]) for _, packet in scene.delivered)
+
+
+def test_an_owner_that_lacked_its_cells_at_first_still_waits_for_stuck_packets():
+    scene, second = with_a_packet_stuck_on_a(), through("c", 2)
+    second.stream("db", Export((COUNT,), hand_over=True), (COUNT,))
+    scene.prepare(second.routes())
+    scene.cut("d", "b")
+    scene.commit("west", "tenant", (1, 2))
+    scene.commit("d", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 1))
+    scene.run()
+    assert scene.progress(2)["b"].lacking
+    for _ in range(3):
+        scene.retry("b")
+        scene.tick_all()
+    assert not scene.progress(2)["b"].lacking
+    assert resume_both_and_count(scene) == [(0, 1), (1, 2)]
+
+
+def test_so_does_one_that_wakes_to_the_flip():
+    scene = Scene(through("a", 1).routes())
+    scene.prepare(through("c", 2).routes())
+    for leaf in "ac":
+        scene.cut(leaf, "b")
+    scene.send("west", VNI, frame(0, 0))
+    scene.step("west", "a")
+    scene.commit("west", "tenant", (1, 2))
+    scene.send("west", VNI, frame(0, 1))
+    scene.run()
+    scene.retry("b")
+    ticks(scene, 2)
+    assert resume_both_and_count(scene) == [(0, 1), (1, 2)]
+
+
 def test_a_switch_that_tells_of_stuck_packets_only_after_their_routes_were_removed_is_heeded():
     scene, second = Scene(through("a", 1).routes()), through("c", 2).routes()
     scene.prepare(second)

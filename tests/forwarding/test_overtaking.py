@@ -8,10 +8,12 @@ import pytest
 from tasuki.fabric import Endpoint
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
-from tasuki.forwarding.messages import Recall
+from tasuki.forwarding.messages import Claim, Recall
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
+from tests.forwarding.test_rebinding import retry
+from tests.forwarding.test_standbys import with_a_standby_that_has_missed_writes
 from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
 from tests.support.network import frame
 
@@ -305,6 +307,42 @@ def test_a_backup_is_taken_in_the_end_if_nothing_answers():
         scene.run()
     scene.resume("d")
     scene.run()
+    assert delivered(scene) == [0, 1]
+
+
+def test_an_owner_that_returns_runs_no_packet_before_those_that_its_standby_could_not_run():
+    scene = with_a_standby_that_has_missed_writes(0)
+    send(scene)
+    scene.run()
+    scene.resume("b")
+    scene.retry("a")
+    scene.run()
+    send(scene)
+    scene.run()
+    for _ in range(3):
+        retry(scene)
+        scene.tick_all()
+    counts = {packet.number: packet.steps[0].counts["count"] for _, packet in scene.delivered}
+    assert counts[scene.sent - 2] + 1 == counts[scene.sent - 1]
+
+
+def test_an_owner_that_is_deposed_passes_on_first_what_it_could_not_run():
+    second = stateful(2, "b", earlier="c")
+    scene = Scene(stateful(1, "b"))
+    scene.prepare(second)
+    scene.cut("c", "a")
+    scene.flip(second)
+    scene.run()
+    send(scene)
+    scene.run()
+    assert scene.progress(2)["b"].buffered
+    scene.nodes["b"].receive("d", Claim(2, 0))
+    scene.pump("b")
+    send(scene)
+    scene.run()
+    for _ in range(3):
+        retry(scene)
+        scene.tick_all()
     assert delivered(scene) == [0, 1]
 
 

@@ -305,7 +305,9 @@ class Closing:
         place = NoRoute(run, UNRUN)
         if any(end == place and resume.entry.groups.get(0) for resume, end in self._resuming.items()):
             run.gives_way = True
-        elif not (run.lacks_cells or run.is_deposed) and self.stragglers.are_ahead_of(run):
+        elif run.lacks_cells:
+            return False  # It only buffers them, and is judged once it has its cells.
+        elif not run.is_deposed and self.stragglers.are_ahead_of(run):
             if not self._yet_to_run[run]:
                 self._yet_to_run[run], self.order_wait_ticks[run] = True, ORDER_WAIT_TICKS
             if self.order_wait_ticks[run]:

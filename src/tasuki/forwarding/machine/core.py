@@ -450,6 +450,7 @@ class NodeMachine:
         if closing.to_examine or traffic.buffer.news or closing.receipts.stirred:
             self._standbys.review(list(closing.to_examine))
             closing.settle()
+            self._overtaking.retry_flushes()
             self._awaited = None
         notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
         self._notices, traffic.for_hosts, closing.changed = [], [], False

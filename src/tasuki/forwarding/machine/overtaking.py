@@ -24,7 +24,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from tasuki.forwarding.entries import Hop
+from tasuki.forwarding.entries import UNRUN, Hop, Run
 from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -58,6 +58,7 @@ class Overtaking:
         self._traffic = traffic
         self._closing = closing
         self._waits: dict[NoRoute, _Wait] = {}
+        self._stopped: dict[tuple[Vertex, Flush], None] = {}  # At a standby that has yet to run its packets.
         self._serial = 0
 
     @property
@@ -102,6 +103,12 @@ class Overtaking:
                 self._change_hop(place)
             elif not (wait.beyond and wait.waited_ticks % _TICKS_PER_BYPASS):
                 self._flush(place)  # The last may have stopped at packets that have gone on since.
+
+    def retry_flushes(self) -> None:
+        """Passes on each `Flush` that a standby has stopped, if that has run its packets since."""
+        stopped, self._stopped = self._stopped, {}
+        for vertex, flush in stopped:
+            self._pass_on(vertex, flush)
 
     def lose_source(self, generation: Generation, neighbour: str) -> None:
         """Gives up what is stuck of a neighbour's packets, since its next ones take a backup."""
@@ -193,6 +200,12 @@ class Overtaking:
     def _pass_on(self, vertex: Vertex, flush: Flush) -> None:
         """Sends a `Flush` after an entry's packets. Only an `Ingress` has more than one group to follow."""
         answer = _answer_to(flush)
+        if not flush.via and self._has_yet_to_stand_in(vertex):
+            if vertex.generation.superseded and vertex.buffers_unrun:
+                self._receive_answer(vertex.generation, replace(answer, is_in_vain=True))
+            elif vertex.is_open:
+                self._stopped[vertex, flush] = None
+            return
         for group in vertex.ordered_groups:
             is_stuck = NoRoute(vertex, group) in self._traffic.buffer
             if flush.via:
@@ -212,6 +225,13 @@ class Overtaking:
                     self._receive_answer(vertex.generation, replace(answer, is_queued=True))
                 return
         self._receive_answer(vertex.generation, answer)
+
+    def _has_yet_to_stand_in(self, vertex: Vertex) -> bool:
+        """Whether this is a standby with packets that it has not run. Its owner must run no later ones."""
+        if not (isinstance(action := vertex.entry.action, Run) and action.standby):
+            return False
+        has_passed_some_on = vertex.buffers_unrun and vertex.was_resumed
+        return bool(vertex.held) or has_passed_some_on or NoRoute(vertex, UNRUN) in self._traffic.buffer
 
     def _receive_answer(self, generation: Generation, answer: Flushed) -> None:
         if answer.trail:

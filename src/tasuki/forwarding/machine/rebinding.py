@@ -25,7 +25,7 @@ took out. Nothing crosses meanwhile, so the sum of the two is what the link has 
 
 from collections.abc import Mapping
 
-from tasuki.forwarding.entries import Hop
+from tasuki.forwarding.entries import UNRUN, Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.overtaking import Overtaking
@@ -130,6 +130,10 @@ class Rebinding:
         generation.claimed.add(segment)
         for neighbour in generation.listeners():
             self._traffic.send(neighbour, Claim(generation.number, segment))
+        for vertex in generation.vertices:
+            is_left_to_a_resume = vertex.gives_way or vertex.was_resumed or not vertex.is_open
+            if vertex.is_deposed and (vertex.index, UNRUN) in generation.buffered and not is_left_to_a_resume:
+                self._traffic.hold_again(vertex)  # They go to the standby ahead of later ones.
         self._refresh(generation)
 
     def hear_refusal(self, generation: Generation, neighbour: str, refusal: Refuse) -> None:
@@ -149,9 +153,9 @@ class Rebinding:
 
     def _promise(self, generation: Generation, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
+        self._closing.stragglers.repeat(generation.routes.deployment, neighbour)  # A commit starts owners.
         if commit := self._commits.get(generation.routes.deployment):
             self._traffic.send(neighbour, commit)
-        self._closing.stragglers.repeat(generation.routes.deployment, neighbour)
         for segment in sorted(generation.claimed):
             self._traffic.send(neighbour, Claim(generation.number, segment))
         for register, stamp in sorted(generation.ahead.items()):
