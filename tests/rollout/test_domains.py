@@ -1,14 +1,17 @@
 """With no leader, a register outlasts the failure of a whole domain, and at most one of its holders runs."""
 
+import contextlib
 from dataclasses import replace
 from itertools import product
 
 import pytest
 
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
+from tasuki.rollout import AdminState, intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import expect_counting_to_go_on, holders, rest
 from tests.rollout.test_failures import fail
+from tests.rollout.test_partitions import cut_off, heal
 from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL
 
@@ -83,3 +86,47 @@ def test_an_owner_outlasts_the_crash_of_the_only_other_domain_with_no_leader():
     cluster = cluster_on("xy", "a", (1, 1, 0))
     assert holders(cluster)[0] == "y-spine"
     assert not crash(cluster, "x")
+
+
+def with_one_way_out_of_a_pod() -> Scenario:
+    """Each pod has a host, and two switches for it and its rack. One beside the owner is drained."""
+    plain = replace(MODEL, name="plain", stages=0)
+    switches = [Switch(f"{pod}-host", MODEL, pod) for pod in "xy"]
+    switches += [Switch(f"{pod}-agg{n}", plain, pod) for pod, n in product("xy", "12")]
+    switches += [Switch(f"z-core{n}{m}", plain, "z") for n, m in product("12", "12")]
+    links = [Link(f"{pod}-agg{n}", f"{pod}-host", 1000) for pod, n in product("xy", "12")]
+    links += [Link(f"{pod}-agg{n}", f"z-core{n}{m}", 1000) for pod, n, m in product("xy", "12", "12")]
+    racks = {f"{pod}-rack": Endpoint(f"{pod}-rack", (f"{pod}-agg1", f"{pod}-agg2")) for pod in "xy"}
+    cluster = Scenario(Fabric("pods", 48, 1514, {each.name: each for each in switches}, tuple(links), racks))
+    cluster.deploy("a", "X")
+    drained = f"{holders(cluster)[0][0]}-agg1"
+    cluster.change(intent.request_maintenance, "m", (drained,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state(drained) is AdminState.DRAINED)
+    cluster.settle()
+    assert holders(cluster)[0][0] == drained[0]
+    return cluster
+
+
+@pytest.mark.parametrize("is_leader_stalled", [True, False])
+@pytest.mark.parametrize("holder", [0, 1], ids=["owner", "standby"])
+def test_only_one_holder_runs_in_a_cut_although_both_routes_cross_one_switch(holder, is_leader_stalled):
+    cluster = with_one_way_out_of_a_pod()
+    side = nodes_of(cluster, holders(cluster)[holder][0])
+    with cluster.stalled() if is_leader_stalled else contextlib.nullcontext():
+        cut_off(cluster, side)
+        rest(cluster, 2)  # Until all have noticed.
+        cluster.wait(5)
+        heal(cluster)
+        cluster.wait(2)
+    expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.parametrize("victim", ["z-core21", "z-core22", "agg2", "far agg2", "far host"])
+def test_the_crash_of_any_one_switch_does_not_stop_such_an_owner(victim):
+    cluster = with_one_way_out_of_a_pod()
+    (owner, standby), generation = holders(cluster), cluster.leader.state.current("a")
+    names = {"agg2": f"{owner[0]}-agg2", "far agg2": f"{standby[0]}-agg2", "far host": standby}
+    with cluster.stalled():
+        fail(cluster, [names.get(victim, victim)], "kill")
+        cluster.wait(3)
+        assert not cluster.situation.progress(owner, generation).lacking

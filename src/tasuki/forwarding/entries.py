@@ -102,8 +102,9 @@ class Export(_Action, frozen=True):
     A hand-over waits only for earlier generations. With no registers it is a witness: it closes
     with the registers named in `witness_of`, and sends their cells only if their own route has broken.
 
-    On two routes to a standby that share no switch, `relays` is how many of the switches between the ends
-    the owner must reach, to go on once both have broken. Without it, owner and standby may both run.
+    On two routes to a standby, `relays` is how many of the switches between the ends the owner must reach,
+    to go on once both have broken. Without it, owner and standby may both run. So they may if each reaches
+    exactly as many as are before a switch that the routes have `shared`, since that alone may have died.
     See `machine/standbys.py`.
     """
 
@@ -111,18 +112,20 @@ class Export(_Action, frozen=True):
     hand_over: bool = False
     witness_of: tuple[Register, ...] = ()
     relays: int | None = None
+    shared: tuple[int, ...] = ()
 
 
 class Import(_Action, frozen=True):
     """Applies a stream of cells. Until it closes, these registers may not be used here.
 
     If a hand-over closes with some of its stream missing, they may not be used in its generation at all.
-    `relays` is as in an `Export`, but for the standby, and counted from this end.
+    `relays` and `shared` are as in an `Export`, but for the standby, and counted from this end.
     """
 
     registers: tuple[Register, ...]
     hand_over: bool = False
     relays: int | None = None
+    shared: tuple[int, ...] = ()
 
 
 Action = Ingress | Forward | Run | Deliver | Resume | Export | Import

@@ -225,8 +225,9 @@ class Closing:
         """Keeps a standby from taking its own silence for its owner's, where a break's place says nothing."""
         for vertex in generation.vertices:
             match vertex.entry.action:
-                case Import(hand_over=False, relays=None) if vertex.break_before is None:
-                    vertex.is_waking, self.waking_ticks[vertex] = True, WAKING_TICKS
+                case Import(hand_over=False, relays=relays, shared=shared) if relays is None or shared:
+                    if vertex.break_before is None:
+                        vertex.is_waking, self.waking_ticks[vertex] = True, WAKING_TICKS
 
     def review_gate(self, gate: Gate) -> None:
         if self.receipts.is_out_of_date(gate):

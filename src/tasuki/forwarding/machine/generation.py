@@ -211,12 +211,17 @@ class Vertex:
 
     @property
     def finds_far_end_gone(self) -> bool:
-        """Whether this is one end of a route to a standby, which has broken only near the other end."""
+        """Whether this is one end of a route to a standby, which has broken only near the other end.
+
+        A break at a switch that both routes cross counts too, or one dead relay would stop both holders.
+        """
         match self.entry.action:
-            case Export(relays=relays) if self.break_after is not None:
-                return relays is None or self.break_after >= relays
-            case Import(relays=relays) if self.break_before is not None:
-                return not self.is_waking if relays is None else self.break_before >= relays
+            case Export(relays=relays, shared=shared) if self.break_after is not None:
+                return relays is None or self.break_after >= relays or self.break_after in shared
+            case Import(relays=relays, shared=shared) if self.break_before is not None:
+                if relays is not None and self.break_before >= relays:
+                    return True
+                return (relays is None or self.break_before in shared) and not self.is_waking
         return False
 
     @property

@@ -9,7 +9,8 @@ Each route has all changes in order, and the standby takes the newest from eithe
 **While neither does, at most one of the two runs.** Each goes on only if both routes are whole up to the
 other's domain, which is what it sees if only that has failed. Its entries say how many relays that takes.
 Some relay is always among those of both, and a route on which both reach it has not broken. Whoever may not
-run buffers its packets, until a route returns or a leader lays new ones.
+run buffers its packets, until a route returns or a leader lays new ones. But where the routes must share a
+switch, a break at that one stops neither, and with only one route no break does.
 
 **An owner that goes on alone says so.** It floods `Ahead` with a stamp that its standby may lack, and whoever
 has heard that repeats it ahead of any `Rebind`. So a standby that returns learns of it before any packet from

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from itertools import product
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Export, Import, Register, Run
 from tasuki.place.model import Chain, ChainSegment
@@ -42,17 +44,18 @@ class Stream:
     export: Export
     registers: tuple[Register, ...]
     standbys_relays: int | None = None
+    standbys_shared: tuple[int, ...] = ()
 
     def add_to(self, graph: Graph) -> None:
-        end = Import(self.registers, self.export.hand_over, self.standbys_relays)
+        end = Import(self.registers, self.export.hand_over, self.standbys_relays, self.standbys_shared)
         graph.stream(self.path, self.export, end)
 
 
 class _Reach(NamedTuple):
     """How many relays of a route each holder must reach, if it is to go on without the other."""
 
-    owner: int | None
-    standby: int | None
+    owner: int
+    standby: int
 
 
 def assign_hosts(
@@ -128,16 +131,35 @@ def replicate(
         return [], load
     add_load(load, writes, mbps)
     registers = segment.registers
-    if witness := _witness_apart(finder, writes):
-        on_writes, on_witness = _relays_to_reach(finder.view.network.fabric, writes, witness)
-    else:
-        witness = finder.find(*ends, Obstacles.of_links(writes), slack_hops=_SLACK_HOPS)
-        on_writes = on_witness = _Reach(None, None)
-    streams = [Stream(writes, Export(registers, relays=on_writes.owner), registers, on_writes.standby)]
-    if witness:
-        export = Export((), witness_of=registers, relays=on_witness.owner)
-        streams.append(Stream(witness, export, registers, on_witness.standby))
+    witness = _witness_apart(finder, writes) or _witness_nearly_apart(finder, writes)
+    if witness is None:
+        return [Stream(writes, Export(registers), registers)], load
+    reaches = _relays_to_reach(finder.view.network.fabric, writes, witness)
+    shared, streams = set(writes).intersection(witness[1:-1]), []
+    for path, export, reach in zip(
+        (writes, witness), (Export(registers), Export((), witness_of=registers)), reaches, strict=True
+    ):
+        export = replace(export, relays=reach.owner, shared=_relays_before(shared, path))
+        streams.append(Stream(path, export, registers, reach.standby, _relays_before(shared, path[::-1])))
     return streams, load
+
+
+def _relays_before(switches: Collection[str], path: Path) -> tuple[int, ...]:
+    return tuple(relays for relays, switch in enumerate(path[1:-1]) if switch in switches)
+
+
+def _witness_nearly_apart(finder: Pathfinder, writes: Path) -> Path | None:
+    """Finds a route that shares with that of the writes only the switches which no route can avoid.
+
+    With one route alone, a holder could not tell that it is cut off from the death of any relay.
+    """
+    ends = writes[0], writes[-1]
+    avoidable = frozenset(each for each in writes[1:-1] if finder.find(*ends, Obstacles(frozenset([each]))))
+    choices = [Obstacles.of_links(writes, avoidable), Obstacles(avoidable), Obstacles.of_links(writes)]
+    for obstacles in choices if avoidable else choices[:1]:
+        if witness := finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS):
+            return witness
+    return None
 
 
 def _witness_apart(finder: Pathfinder, writes: Path) -> Path | None:
