@@ -162,6 +162,7 @@ Some of these name a part that is still open.
 - [A rack that restarted with no leader kept only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack's death dropped the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
 - [A register of no bits took no room](bug-a-register-of-no-bits-took-no-room.md)
+- [A planned stop saved registers while packets still ran on them](bug-a-stop-saved-registers-too-early.md)
 - [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)

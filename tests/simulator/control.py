@@ -234,7 +234,8 @@ class Leader:
         if not machines:
             return CellsRead()
         latest = max(machines.values(), key=lambda machine: machine.stamp(register))
-        return CellsRead((Page(0, 0, latest.cells(register).snapshot()),), frozenset(machines))
+        may_change = any(machine.may_write(register) for machine in machines.values())
+        return CellsRead((Page(0, 0, latest.cells(register).snapshot()),), frozenset(machines), may_change)
 
     def _solve(self, job) -> object:
         if isinstance(job, ReadCellsJob):

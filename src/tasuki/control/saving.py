@@ -45,6 +45,7 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
     for switch in holders:
         with contextlib.suppress(TasukiError):
             firsts[switch] = await fleet.read_page(switch, RegisterQuery(register, 0))
+    may_change = any(first.may_change for first in firsts.values())
     while firsts:
         switch = max(firsts, key=lambda each: firsts[each].stamp)
         pages: list[Page] = []
@@ -56,7 +57,7 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
         except TasukiError:
             del firsts[switch]
         else:
-            return CellsRead(tuple(pages), frozenset(firsts))
+            return CellsRead(tuple(pages), frozenset(firsts), may_change)
     return CellsRead()
 
 

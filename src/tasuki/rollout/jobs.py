@@ -224,10 +224,14 @@ class ReadCellsJob:
 
 @dataclass(frozen=True, slots=True)
 class CellsRead:
-    """The `pages` have every write that any of the switches which `answered` has."""
+    """The `pages` have every write that any of the switches which `answered` had.
+
+    They `may_change` if packets could still be run on them, at one of those.
+    """
 
     pages: tuple[Page, ...] = ()
     answered: frozenset[str] = frozenset()
+    may_change: bool = False
 
 
 @dataclass(frozen=True, slots=True)

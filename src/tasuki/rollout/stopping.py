@@ -61,16 +61,24 @@ def _has_unopened_port(situation: Situation) -> bool:
 
 
 def _wait_for_rest(now: Callable[[], Situation]) -> Procedure[None]:
-    """Wait until every node in reach has closed its routes, or none has done so for a while."""
+    """Wait until every node in reach has closed its routes.
+
+    Give up once none has done so for a while, and no packet has come out of them either.
+    """
     while unclosed := _count_unclosed(now()):
+        has_moved_on = partial(_has_moved_on, now, unclosed, _count_out(now()))
         deadline_s = now().now_s + now().policy.stop_waits_s
-        yield from until(partial(_has_moved_on, now, unclosed, deadline_s))
-        if _count_unclosed(now()) >= unclosed:
+        yield from until(partial(_is_over, now, has_moved_on, deadline_s))
+        if not has_moved_on():
             return
 
 
-def _has_moved_on(now: Callable[[], Situation], unclosed: int, deadline_s: float) -> bool:
-    return _count_unclosed(now()) < unclosed or now().now_s > deadline_s
+def _has_moved_on(now: Callable[[], Situation], unclosed: int, out: int) -> bool:
+    return _count_unclosed(now()) < unclosed or _count_out(now()) > out
+
+
+def _is_over(now: Callable[[], Situation], has_moved_on: Callable[[], bool], deadline_s: float) -> bool:
+    return has_moved_on() or now().now_s > deadline_s
 
 
 def _save_registers(now: Callable[[], Situation]) -> Procedure[None]:
@@ -101,7 +109,7 @@ def _save_one_deployment(now: Callable[[], Situation], empty: Generation) -> Pro
 
 
 def _save_cells(given: Situation, number: int, found: Mapping[str, CellsRead]) -> State:
-    """Store the best copy of each register. Its keepers may go only if that has all the latest writes."""
+    """Store the best copy of each register. Its keepers may go only if that has the last writes of all."""
     situation = given.draft()
     state, empty = situation.state, situation.state.generations.get(number)
     if empty is None or not state.is_stopped or empty is not state.current(empty.deployment):
@@ -109,7 +117,8 @@ def _save_cells(given: Situation, number: int, found: Mapping[str, CellsRead]) -
     keepers = dict(empty.keepers)
     for register in keepers.keys() & found.keys():
         pages, answered = found[register].pages, found[register].answered
-        is_whole = custody.with_latest_writes(situation, empty, register) <= answered
+        has_all = custody.with_latest_writes(situation, empty, register) <= answered
+        is_whole = has_all and not found[register].may_change
         if pages and (is_whole or pages != state.saved_cells.get(register)):
             state.saved_cells[register] = pages
         if is_whole:
@@ -226,6 +235,14 @@ def _count_unclosed(situation: Situation) -> int:
         in_reach = filter(situation.up, generation.routing.entries)
         unclosed += sum(not situation.reached(node, generation, Phase.CLOSED) for node in in_reach)
     return unclosed
+
+
+def _count_out(situation: Situation) -> int:
+    """Count the packets that have been through their programs. One that comes after the stop never is."""
+    by_deployment = (
+        each for report in situation.observed.reports.values() for each in report.counts.values()
+    )
+    return sum(counts.get("delivered", 0) + counts.get("program", 0) for counts in by_deployment)
 
 
 def _save_counts(given: Situation) -> State:

@@ -127,6 +127,7 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
         span = cells.next_written(query.start, stop)
         return cells, span, cells.copy_of(span)
 
+    may_change = device.node.may_write(query.register_id)
     if isinstance(query, externs.OwnerQuery):
         cells, span, (marks, values) = await device.node.use_cells(query.register_id, query.generation, copy)
     else:
@@ -135,7 +136,8 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
                 raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
             cells, span, (marks, values) = copy(held)
     page = cells.page_of(span.start, marks, values) if span else None
-    return externs.NextPage(page, device.node.stamp(query.register_id), time.monotonic_ns() // 1000)
+    now_us = time.monotonic_ns() // 1000
+    return externs.NextPage(page, device.node.stamp(query.register_id), now_us, may_change)
 
 
 def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:

@@ -387,6 +387,9 @@ class Node:
     def cells(self, register_id: str) -> Cells | None:
         return cast(Cells | None, self._machine.cells(register_id))
 
+    def may_write(self, register_id: str) -> bool:
+        return self._machine.may_write(register_id)
+
     def stamp(self, register_id: str) -> tuple[int, int]:
         return self._machine.stamp(register_id)
 

@@ -636,6 +636,10 @@ class NodeMachine:
     def stamp(self, register_id: str) -> Stamp:
         return self._registers.stamp(register_id)
 
+    def may_write(self, register_id: str) -> bool:
+        """Says whether packets of the committed generations could yet be run on a register's cells here."""
+        return self._registers.has_open_run(register_id)
+
     def owns(self, register_id: str, generation: int) -> bool:
         """Says whether a packet of this generation would use these cells here, now."""
         return self._registers.user_of(register_id, generation) is not None

@@ -159,6 +159,10 @@ class Registers:
         array = self._arrays.get(register_id)
         return array.stamp if array else UNUSED
 
+    def has_open_run(self, register_id: str) -> bool:
+        users = self._arrays[register_id].users if register_id in self._arrays else ()
+        return any(user.is_open and isinstance(user.entry.action, Run) for user in users)
+
     def later_users(self, register_id: str, generation: Generation) -> list[Vertex]:
         """Lists the entries of later generations that are committed, and name a register."""
         users = self._arrays[register_id].users

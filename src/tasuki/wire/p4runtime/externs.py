@@ -145,11 +145,13 @@ class NextPage(msgspec.Struct, frozen=True):
     """The first page in which any cell was ever written, if there is one. It travels as MessagePack.
 
     Of two holders, the one with the higher `stamp` has the later writes. `now_us` is the switch's clock.
+    The cells `may_change` while an entry there that runs packets on them has not closed.
     """
 
     page: Page | None
     stamp: tuple[int, int]
     now_us: int = 0
+    may_change: bool = False
 
 
 class CaptureQuery(_Query, frozen=True):
