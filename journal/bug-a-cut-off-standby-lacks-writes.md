@@ -8,7 +8,7 @@ replication. [A standby that has missed writes](bug-a-stale-standby-stood-in.md)
 **What is left.**
 
 1. A leader makes an owner of the holder that it can reach. If that is the one that stopped, because the partition cut the two routes only at its own domain, the other is still running.
-2. Where no two routes share no switch, both holders go on as before, or one dead relay would stop the deployment.
+2. Where both routes must cross one switch, a break [at that switch](bug-a-shared-switch-let-both-holders-run.md) stops neither holder, or one dead relay would stop the deployment. With only one route, no break does.
 
 **Why these have no fix.** A machine without power, and one that is cut off, look the same from outside: silent. Take a cell that two flows share, and a partition with a holder and a flow on each side.
 
