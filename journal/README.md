@@ -111,6 +111,7 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
+- [The role that returns second loses the backlog](bug-the-role-that-returns-second-loses-the-backlog.md)
 - [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [A controller that misses the restore of a lost store freezes the leader](bug-a-restore-misses-a-silent-controller.md)
 - [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
@@ -152,6 +153,7 @@ Some of these name a part that is still open.
 - [A backup passed the packets that its failed hop had sent on](bug-a-backup-passed-packets-on-their-way.md)
 - [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
+- [A controller that had stopped reading made another get packet-ins twice](bug-a-stalled-controller-made-another-get-packet-ins-twice.md)
 - [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
@@ -409,6 +411,7 @@ Some of these name a part that is still open.
 - [An edit that kept the entries reset a custom CRC](bug-keeping-entries-reset-a-crc.md)
 - [An edit that moved the CPU port lost packet-ins](bug-a-moved-cpu-port-lost-packet-ins.md)
 - [An edit that needed a switch which had just failed got 409](bug-a-failure-got-an-edit-refused-too-soon.md)
+- [An edit that renumbered p4c's temporaries dropped digests](bug-renumbered-temporaries-dropped-digests.md)
 - [An edit that resized a meter refilled its buckets](bug-a-resized-meter-is-refilled.md)
 - [An edit that waited for a dead rack held a harmless drain](bug-an-edit-that-could-not-flip-held-a-drain.md)
 - [An edit waited for good with flows that a drain had cut off](bug-an-edit-waited-with-cut-off-flows.md)

@@ -8,7 +8,7 @@ were some that did arrive. Three pauses of the leader at 1,200 a second cost 296
 **Tried first.** Loading the pipeline before the first fetch, so that a term does not wait for a worker with packets in hand. The same run then lost 466.
 
 **Fix.** The endpoint keeps a loan's frames until it is settled. Each fetch names the loans that the leader holds, and any other open one is lent again, whole and under its old name. A term that has ended cannot say
-how far it got. So the leader announces each loan to a relay, which counts what it has had of it and passes over as many. Only a relay that was the primary before is sent a loan again.
+how far it got. So the leader announces each loan to a relay, which notes how far it has come and passes over all before that. Only a relay that was the primary before is sent a loan again.
 For any other controller it counts as missed, as it did, since that could get a packet twice.
 
 At 1,200 a second, three changes of the fabric, three kills and three pauses of the leader then lost none, repeated none and reordered none, in one run each.

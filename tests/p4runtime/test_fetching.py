@@ -19,6 +19,7 @@ from tasuki.emulator.device import reads
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S, Origin, PacketsIn
 from tasuki.forwarding.packets import record
+from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.wire.p4runtime import calls, relay
 from tests.support.waiting import PATIENCE_S, until
@@ -45,7 +46,9 @@ def stop(pump: notifying._DigestPump) -> None:
 def reader() -> streams.Controller:
     """A primary that has come from the last leader."""
     controllers = Controllers(inherited_until_s=math.inf, has_inherited=True)
-    controller = streams.Controller(Mock(controllers=controllers, leader=Mock(fleet=AsyncMock())))
+    controller = streams.Controller(
+        Mock(controllers=controllers, leader=Mock(fleet=AsyncMock(), term=Mock(epoch=1)))
+    )
     controllers.arbiter.bid(controller, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
     return controller
 
@@ -204,7 +207,9 @@ async def test_a_relay_gives_each_packet_in_of_a_loan_once_however_many_the_last
         asked = Mock(
             fetch_packets_in=fetch, settle_packets_in=AsyncMock(side_effect=lambda _, it: ports.settle(it))
         )
-        switch = Mock(controllers=Controllers(), leader=Mock(fleet=asked), found=Mock(id="app"))
+        switch = Mock(
+            controllers=Controllers(), leader=Mock(fleet=asked, term=Mock(epoch=1)), found=Mock(id="app")
+        )
         primary = streams.Controller(switch)
         primary.wants_confirmations = primary.was_primary = True
         switch.controllers.arbiter.bid(primary, p4r.MasterArbitrationUpdate(election_id={"low": 1}))
@@ -231,6 +236,53 @@ async def test_a_controller_that_cannot_tell_what_it_has_had_is_sent_no_loan_aga
     await streams._fetch_once(reader.switch, "rack")
     await reader.switch.controllers.loans["rack"]._reporting
     endpoint.settle_packets_in.assert_called_once_with("rack", {"earlier": 1})
+
+
+async def test_a_relay_passes_over_a_loan_that_it_has_had_however_long_ago():
+    """Another role's controller may have kept that one open."""
+    session = relay._Session(responses=asyncio.Queue())
+    names = [f"rack {number:04}" for number in range(1000)]
+    for name in (*names, names[0], "another 0000"):
+        await session.pass_on_once(calls.announcement(name), b"")
+        await session.pass_on_once(PACKET, name.encode())
+    assert [session.responses.get_nowait().decode() for _ in range(session.responses.qsize())] == [
+        *names,
+        "another 0000",
+    ]
+
+
+NOT_WAITED_FOR = pytest.mark.xfail(
+    reason="What is fetched without it is neither kept nor counted.", strict=True
+)
+
+
+@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=NOT_WAITED_FOR)])
+async def test_nothing_is_fetched_for_one_role_while_anothers_primary_is_on_its_way_back(
+    monkeypatch, is_late
+):
+    async def come_back(role: str) -> None:
+        request = p4r.StreamMessageRequest(arbitration={"role": {"name": role}, "election_id": {"low": 1}})
+        await streams._bid(streams.Controller(switch), request)
+
+    monkeypatch.setattr(streams, "_cpu_endpoints", lambda _: {"rack"})
+    monkeypatch.setattr(streams, "_say_unread_if_the_term_lasts", Mock())
+    monkeypatch.setattr(
+        "tasuki.control.p4runtime.switch._OTHER_ROLES_WITHIN_S", 0 if is_late else 3600, raising=False
+    )
+    controllers = Controllers(Arbiter({"first": 1, "second": 1}), inherited_until_s=math.inf)
+    monkeypatch.setattr(Controllers, "were_cut_off", lambda *_: False)
+    fetch = AsyncMock(side_effect=forever)
+    switch = Mock(
+        controllers=controllers, leader=Mock(fleet=Mock(fetch_packets_in=fetch), term=Mock(epoch=1))
+    )
+    await come_back("first")
+    fetching = asyncio.create_task(streams._fetch_packets_in(switch))
+    await take_turns()
+    has_fetched_early = fetch.called
+    await come_back("second")
+    await until(lambda: fetch.called)
+    fetching.cancel()
+    assert not has_fetched_early
 
 
 async def test_a_read_whose_caller_takes_nothing_ends_and_so_gives_up_its_turn(monkeypatch):

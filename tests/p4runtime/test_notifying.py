@@ -2,9 +2,11 @@
 
 import itertools
 
+from finsy.proto import p4i, p4t
+
 from tasuki import p4
 from tasuki.entries import TimedRow
-from tasuki.p4runtime.digests import DigestLists
+from tasuki.p4runtime.digests import Digest, DigestLists
 from tasuki.p4runtime.idle import WatchedRow, note_counts
 
 SECOND_NS = 10**9
@@ -46,3 +48,11 @@ def test_many_digests_hold_no_more_between_them_than_one():
     lists.sharers = 1 << 15
     assert sent(lists, config, 0, A, B) == {1: [A, B]}
     assert sent(lists, config, 0, A, C) == {2: [A, C]}
+
+
+def test_a_digest_keeps_its_layout_if_only_p4cs_temporaries_are_renumbered():
+    def layout(member: str) -> str:
+        types = p4t.P4TypeInfo(structs={"d_t": {"members": [{"name": member}]}})
+        return Digest.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), types, ()).layout
+
+    assert layout("tmp_5") == layout("tmp_8") != layout("port") != layout("address")

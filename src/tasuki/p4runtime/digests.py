@@ -1,7 +1,9 @@
 """Digests as a controller sees them: their types, and the lists in which they are sent and acknowledged."""
 
+import copy
 import itertools
 import math
+import re
 from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -18,6 +20,7 @@ Values = tuple[bytes, ...]
 _LONGEST_LIST = 1000
 _MOST_UNACKNOWLEDGED = 1 << 16
 _NANOSECOND_S = 1e-9
+_TEMPORARY = re.compile(r"tmp(_\d+)?")
 _MEMBERS_OF_A_USUAL_DIGEST, _BYTES_OF_A_USUAL_DIGEST = 8, 256
 
 
@@ -50,7 +53,7 @@ class Digest:
         members: Sequence[p4t.P4DataTypeSpec] = spec.tuple.members or [spec]
         layout = spec.SerializeToString()
         if spec.HasField("struct") and spec.struct.name in types.structs:
-            layout = types.structs[spec.struct.name].SerializeToString()
+            layout = _without_temporaries(types.structs[spec.struct.name]).SerializeToString()
             members = [member.type_spec for member in types.structs[spec.struct.name].members]
         return cls(
             info.preamble.id,
@@ -90,6 +93,15 @@ class Digest:
         if self.signed_bits.get(position, 0) > 0:
             return p4d.P4Data(bitstring=to_signed_bytes(value, self.signed_bits[position]))
         return p4d.P4Data(bitstring=to_bytes(value))
+
+
+def _without_temporaries(struct: p4t.P4StructTypeSpec) -> p4t.P4StructTypeSpec:
+    """A derived P4Info may name members after p4c's temporaries, which any edit can renumber."""
+    bare = copy.copy(struct)
+    for member in bare.members:
+        if _TEMPORARY.fullmatch(member.name):
+            member.name = ""
+    return bare
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:

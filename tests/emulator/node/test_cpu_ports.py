@@ -60,6 +60,17 @@ async def test_it_is_lent_again_instead_for_as_long_as_a_controller_may_return()
         assert (ports.lend_again("app", {"newer"}), counted) == (None, [])
 
 
+async def test_but_not_one_that_a_controller_has_left_unread_for_long():
+    counted = []
+    with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
+        await lent(ports, "held up", 2)
+        for _ in range(40):
+            ports.close()
+            ports._expire()
+            ports.settle({"held up": None})
+        assert (ports.lend_again("app", ()), counted) == (None, [("app", UNREAD, 2)])
+
+
 def test_packet_outs_that_are_sent_again_are_passed_over():
     ports, entered = CpuPorts(lambda *_: None), []
     ports.enter_once("app", "one", {0: b"a", 1: b"b"}, entered.extend)

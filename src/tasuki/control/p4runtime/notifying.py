@@ -126,6 +126,7 @@ class _DigestPump:
             wake_s = time.monotonic() + _LOOK_AGAIN_S
             digests = await self._wanted_digests()
             if digests:
+                await self._switch.controllers.wait_for_other_roles()
                 await self._learn_layouts(self._former_hosts())
             hosts = _hosts_of(self._switch, {digest.table for digest in digests}) if digests else set()
             former = self._former_hosts().keys() - hosts if digests else set()

@@ -251,7 +251,10 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(rival.has_left.wait(), _TIME_TO_LEAVE_S)
     if not controller.is_replaced.is_set():
+        awaited = switch.controllers.arbiter.awaited_ids()
         _tell(switch.controllers.arbiter.bid(controller, update, highest_known=controller.highest_known))
+        if len(switch.controllers.arbiter.awaited_ids()) < len(awaited):
+            switch.controllers.note_return(time.monotonic())
         controller.has_bid = True
         switch.leader.entries.note_election_ids(switch.found.id, switch.controllers.arbiter.highest_ids())
 
@@ -387,6 +390,7 @@ async def _fetch_packets_in(switch: Switch) -> None:
         try:
             while time.monotonic() < wanted_until_s[endpoint]:
                 await switch.controllers.outlast_doubt()
+                await switch.controllers.wait_for_other_roles()
                 if _may_fetch(switch):
                     expects_a_reader = True
                     await _fetch_once(switch, endpoint)
@@ -444,7 +448,7 @@ def _say_unread_if_the_term_lasts(switch: Switch, endpoint: str) -> None:
 
 
 async def _fetch_once(switch: Switch, endpoint: str) -> None:
-    fleet, name = switch.leader.fleet, secrets.token_hex(8)
+    fleet, name = switch.leader.fleet, calls.loan_name(endpoint, switch.leader.term.epoch)
     loans = switch.controllers.loans.setdefault(endpoint, Loans(partial(fleet.settle_packets_in, endpoint)))
     try:
         lent_as, frames = await fleet.fetch_packets_in(endpoint, switch.found.id, name, loans.held())

@@ -33,6 +33,8 @@ from tasuki.writes import Repeatable, Written
 CACHED_PIPELINES_BYTES = 192 << 20
 RETURN_WITHIN_S = 35.0
 """For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
+_OTHER_ROLES_WITHIN_S = 5.0
+"""Relays give a silent leader up, and find the next, within this time of each other."""
 _POLL_S = 0.01
 STALL_S = 2.0
 """A leader that has stood still for so long, or kept a probe waiting, may have been given up by a relay."""
@@ -84,6 +86,7 @@ class Controllers:
     _stalled_s: float | None = None
     _shared: asyncio.Task[None] | None = None
     _sharers: int = 0
+    _others_due_s: float = 0.0
 
     async def share(self, work: Callable[[], Coroutine[None, None, None]]) -> None:
         """Run `work` once for all the streams that wait here, and until the last of them has ended.
@@ -125,6 +128,16 @@ class Controllers:
         What was fetched for those would be lost.
         """
         while self.were_cut_off(time.monotonic()):  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_S)
+
+    def note_return(self, now_s: float) -> None:
+        """Note that a primary which was awaited is back."""
+        is_awaited_until_s = max(self.inherited_until_s, self.awaited_until_s)
+        self._others_due_s = min(now_s + _OTHER_ROLES_WITHIN_S, is_awaited_until_s)
+
+    async def wait_for_other_roles(self) -> None:
+        """What is fetched goes only to the primaries that are there, and they come back one by one."""
+        while time.monotonic() < self._others_due_s and self.arbiter.awaited_ids():  # noqa: ASYNC110
             await asyncio.sleep(_POLL_S)
 
     @contextlib.contextmanager

@@ -22,17 +22,23 @@ from tasuki.forwarding.cpu_port import (
 )
 
 _MOST_IN_A_FETCH = 256
+_UNREAD_AFTER_S = 5.0
+"""A loan that has been renewed for so long is held up by a controller that does not read."""
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
 _EXPIRE_EVERY_S = LONGEST_WAIT_S / 4
 
 
 @dataclass(slots=True)
 class _Loan:
-    """Packet-ins that the leader has fetched. Silence counts only while this process runs."""
+    """Packet-ins that the leader has fetched. Silence counts only while this process runs.
+
+    `renewed_s` is for how long a leader has been there and has held them.
+    """
 
     deployment: str
     frames: list[tuple[Origin, bytes]]
     silent_s: float = 0.0
+    renewed_s: float = 0.0
 
 
 class CpuPorts:
@@ -74,11 +80,15 @@ class CpuPorts:
         self, deployment: str, held: Container[str]
     ) -> tuple[str, list[tuple[Origin, bytes]]] | None:
         """Return the name and the frames of the oldest open loan that the leader does not hold."""
-        for name, loan in self._loans.items():
-            if loan.deployment == deployment and name not in held:
-                loan.silent_s = 0.0
-                self._note_reader(deployment)
-                return name, loan.frames
+        for name, loan in list(self._loans.items()):
+            if loan.deployment != deployment or name in held:
+                continue
+            if loan.renewed_s >= _UNREAD_AFTER_S:
+                self.settle({name: len(loan.frames)})
+                continue
+            loan.silent_s = loan.renewed_s = 0.0
+            self._note_reader(deployment)
+            return name, loan.frames
         return None
 
     async def fetch(self, deployment: str, wait_s: float, loan: str) -> list[tuple[Origin, bytes]]:
@@ -104,7 +114,8 @@ class CpuPorts:
         """Count what controllers have missed of each loan, once. None renews a loan."""
         for name in missed.keys() & self._loans.keys():
             if (packets := missed[name]) is None:
-                self._loans[name].silent_s = 0.0
+                loan = self._loans[name]
+                loan.renewed_s, loan.silent_s = loan.renewed_s + min(loan.silent_s, LONGEST_WAIT_S), 0.0
                 continue
             loan = self._loans.pop(name)
             if packets:

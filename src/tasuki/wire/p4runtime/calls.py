@@ -1,6 +1,7 @@
 """gRPC as tenants' controllers reach it. Messages stay bytes here, so that a relay need not open them."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from functools import lru_cache, partial
 from typing import Any, TypeVar, cast
@@ -249,6 +250,11 @@ def confirmation(next_packet: int) -> p4r.StreamMessageResponse:
 def confirmed_in(response: p4r.StreamMessageResponse) -> int | None:
     """Return the number in a `confirmation`, or None of any other message."""
     return int(response.other.value) if response.other.type_url == _CONFIRMATION else None
+
+
+def loan_name(endpoint: str, epoch: int) -> str:
+    """Name a new loan of packet-ins. Of one endpoint's names, a later one sorts after an earlier."""
+    return f"{endpoint} {epoch:016x}{time.monotonic_ns():016x}"
 
 
 def announcement(loan: str) -> p4r.StreamMessageResponse:

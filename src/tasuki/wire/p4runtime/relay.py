@@ -43,7 +43,7 @@ TAKE_LEAVE_WITHIN_S = 1.0
 _RETRY_AFTER_S = 0.1
 _MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
 _LONGEST_UNREAD_S = 2.0
-_REMEMBERED_LOANS = 512
+_REMEMBERED_ENDPOINTS = 64
 
 Metadata = Mapping[str, str]
 
@@ -103,8 +103,8 @@ class _Session:
 
     `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before those.
     `unread_since_s` is set while a message waits for the controller to read those before it.
-    `packets_had` counts the packet-ins that it has been given of each of the latest loans, and
-    `packets_heard` those that have come since the present `loan` was announced.
+    `packets_had` has, by endpoint, the latest loan and how many of its packet-ins it has been given.
+    `packets_heard` counts those that have come since the present `loan` was announced.
     """
 
     bid: bytes | None = None
@@ -122,7 +122,9 @@ class _Session:
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
     loan: bytes | None = None
     packets_heard: int = 0
-    packets_had: LRUCache[bytes, int] = field(default_factory=lambda: LRUCache(_REMEMBERED_LOANS))
+    packets_had: LRUCache[bytes, tuple[bytes, int]] = field(
+        default_factory=lambda: LRUCache(_REMEMBERED_ENDPOINTS)
+    )
 
     def confirm(self, next_packet: int) -> None:
         while self.unconfirmed and self.first_unconfirmed < next_packet:
@@ -159,9 +161,10 @@ class _Session:
             await self.pass_on(encoded)
         else:
             self.packets_heard += 1
-            if self.packets_heard > self.packets_had.get(self.loan, 0):
+            endpoint, place = self.loan.rpartition(b" ")[0], (self.loan, self.packets_heard)
+            if place > self.packets_had.get(endpoint, (b"", 0)):
                 await self.pass_on(encoded)
-                self.packets_had[self.loan] = self.packets_heard
+                self.packets_had[endpoint] = place
 
     async def _wait_for_room(self) -> None:
         """Wait until another packet-out can be kept.
