@@ -115,7 +115,6 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [A controller that misses the restore of a lost store freezes the leader](bug-a-restore-misses-a-silent-controller.md)
 - [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
-- [A leader that loses only the store's ports holds requests](bug-a-leader-without-the-store-holds-requests.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bug-a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
@@ -154,6 +153,7 @@ Some of these name a part that is still open.
 - [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
 - [A controller that had stopped reading made another get packet-ins twice](bug-a-stalled-controller-made-another-get-packet-ins-twice.md)
+- [A leader that lost only the store's ports held requests](bug-a-leader-without-the-store-holds-requests.md)
 - [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)

@@ -13,7 +13,7 @@ they all answer, the store has probably stalled for all, and a new term would ga
 **Test.** `tests/control/test_giving_way.py`. On real cuts the two answers take 3.6 to 3.9 s, and 2.0 to 2.4 s.
 
 **Cost.** While an orchestrator's machine is down, a stall of the store of 3.5 s ends the term, where it took over 10 s. A leader that has
-lost only the store's ports waits as before. The successor still takes 3.5 s from when it can read the store, so etcd's own election comes
+lost only the store's ports was [another bug](bug-a-leader-without-the-store-holds-requests.md). The successor still takes 3.5 s from when it can read the store, so etcd's own election comes
 on top.
 
 **Found by.** The promise check.

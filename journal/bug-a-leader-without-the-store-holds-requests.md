@@ -1,14 +1,12 @@
-# Open: a leader that loses only the store's ports holds requests
+# A leader that lost only the store's ports held requests
 
-**Seen.** By reading, and then in the test. Another leads after 3.5 s, and the old leader keeps its callers until it gives the store up.
-That took up to 16 s in [the cuts that are mended](bug-a-cut-off-leader-held-requests.md).
+**Seen.** By reading, by the developer of the fixes for the operator's tools. Another leads after 3.5 s, and the old leader kept its callers until it gave the store up.
+That took up to 16 s in [the cuts that were mended before](bug-a-cut-off-leader-held-requests.md).
 
-**Cause.** While every other orchestrator's machine answers, it takes the store's silence for a stall that they share. It does not ask them
-who leads.
+**Cause.** While every other orchestrator's machine answers, it took the store's silence for a stall that they share.
 
-**Fix.** None tried. It could ask them for their epochs.
+**Fix.** The controllers already tell it when they follow a later epoch. If they have, and no write has landed for 3.5 s, it ends its term.
 
-**Test.** `test_one_that_has_lost_only_the_store_holds_no_request_once_another_leads` in `tests/control/test_giving_way.py` is expected to
-fail.
+**Test.** `test_one_that_has_lost_only_the_store_holds_no_request_once_another_leads` in `tests/control/test_giving_way.py`.
 
-**Found by.** The developer of the fixes for the operator's tools.
+**Cost.** None. One that reaches no controller either, but does reach every orchestrator, waits as before.

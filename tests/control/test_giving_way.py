@@ -88,7 +88,6 @@ async def test_one_whose_peers_are_in_reach_waits_for_the_store(store, term, mon
             await term.commit({"key": b""})
 
 
-@pytest.mark.xfail(reason="It takes that for a stall of the store.", raises=AssertionError, strict=True)
 async def test_one_that_has_lost_only_the_store_holds_no_request_once_another_leads(store, term, monkeypatch):
     monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
     monkeypatch.setattr(orchestrator, "CUT_OFF_AFTER_S", PATIENCE_S)
@@ -99,7 +98,9 @@ async def test_one_that_has_lost_only_the_store_holds_no_request_once_another_le
         store.is_connected.clear()
         successor = await campaign(store.store, "b", "", timing=QUICK)
         settings, lost = with_another_at(peer.sockets[0].getsockname()), asyncio.create_task(term.lost())
-        async with running(orchestrator._give_way_when_cut_off(term, settings)):
+        async with running(
+            orchestrator._give_way_when_cut_off(term, settings, lambda: successor.epoch > term.epoch)
+        ):
             await until(lambda: lost.done() or len(looks) > 10)
         await successor.resign()
     assert not lost.cancel()

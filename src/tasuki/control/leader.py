@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, TypeVar
@@ -118,6 +118,7 @@ class Leader:
         stored: Mapping[str, bytes],
         *,
         former_hosts: FormerHosts | None = None,
+        absent_controllers: Collection[str] = (),
     ) -> None:
         self.term = term
         self._clock = SteadyClock()
@@ -135,6 +136,7 @@ class Leader:
             on_fed=lambda node, fed: self.entries.hear(node, fed),
             cabled=state.topology.cabled() if state.topology else None,
             added=network.fabric.neighbours.keys() & state.topology.homes if state.topology else (),
+            absent=absent_controllers,
         )
         self.began_s = time.monotonic()
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import sys
+from collections.abc import Callable, Collection
 
 import structlog
 import uvloop
@@ -11,7 +12,7 @@ import uvloop
 from tasuki.addresses import host_and_port
 from tasuki.control import ledger, lineage, schema
 from tasuki.control.builds import compile_version
-from tasuki.control.domain.fleet import reaches_a_controller
+from tasuki.control.domain.fleet import RollCall, reaches_a_controller
 from tasuki.control.forgetting import forget_counts
 from tasuki.control.hangs import die_if_hung
 from tasuki.control.health import Health
@@ -75,6 +76,13 @@ async def _run(settings: OrchestratorSettings) -> None:
     solvers = _Solvers(settings)
     address = str(settings.directory.orchestrators[settings.name])
 
+    roll_call = RollCall(settings.directory)
+
+    async def is_gone(leader: str) -> bool:
+        """This is asked only of a leader that is silent, whose machine may have had a controller too."""
+        roll_call.begin()
+        return await refuses_connections(leader)
+
     async def can_relieve() -> bool:
         return await solvers.workers.can_be_started() and await reaches_a_controller(settings.directory)
 
@@ -91,20 +99,20 @@ async def _run(settings: OrchestratorSettings) -> None:
                     store,
                     settings.name,
                     address,
-                    is_gone=refuses_connections,
+                    is_gone=is_gone,
                     can_relieve=can_relieve,
                     cluster=settings.claim_on_store,
                 )
-                await _serve_term(server, term, solvers)
+                await _serve_term(server, term, solvers, roll_call.absent())
                 gc.collect()  # A term's parts refer to each other, and hold a whole state.
     finally:
         solvers.workers.close()
 
 
-async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers) -> None:
+async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     log.info("leading", epoch=term.epoch)
     try:
-        await _lead(server, term, solvers)
+        await _lead(server, term, solvers, absent)
     except* FabricChangedError:
         log.info("the fabric has changed, so a new term begins", epoch=term.epoch)
     except* DeposedError as errors:
@@ -142,7 +150,7 @@ async def is_out_of_reach(address: str) -> bool:
     return False
 
 
-async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
+async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     stored = await term.load()
     migration = await asyncio.to_thread(schema.migration, stored)
     await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
@@ -160,12 +168,15 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
         state,
         stored,
         former_hosts=server.former_hosts,
+        absent_controllers=absent,
     )
     del stored  # It would keep every record that is compacted later.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         tasks.create_task(_ask_for_relief_while_of_no_use(leader, solvers.workers))
-        tasks.create_task(_give_way_when_cut_off(term, server.settings))
+        tasks.create_task(
+            _give_way_when_cut_off(term, server.settings, lambda: leader.fleet.ahead is not None)
+        )
         # It answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
@@ -184,15 +195,21 @@ async def _ask_for_relief_while_of_no_use(leader: Leader, workers: Workers) -> N
         leader.term.ask_for_relief(is_needed=not (has_controller and await workers.can_be_started()))
 
 
-async def _give_way_when_cut_off(term: Term, settings: OrchestratorSettings) -> None:
+async def _give_way_when_cut_off(
+    term: Term, settings: OrchestratorSettings, is_outranked: Callable[[], bool] = lambda: False
+) -> None:
     """End a term that has lost both the store and another orchestrator, so that its callers go elsewhere.
 
-    That one may lead by now. While all answer, the store has probably stalled for them too, and is awaited.
+    That one may lead by now. While all answer, the store has probably stalled for them too, and is awaited,
+    unless the controllers say that it `is_outranked` by a later leader.
     """
     others = [str(at) for name, at in settings.directory.orchestrators.items() if name != settings.name]
     while True:
         await asyncio.sleep(DEFAULT_TIMING.heartbeat_s)
         if term.is_out_of_touch(for_s=DEFAULT_TIMING.silence_s):
+            if is_outranked():
+                term.abandon("it is cut off from the store, and the controllers follow a later leader")
+                return
             is_any_silent = any(await asyncio.gather(*map(is_out_of_reach, others)))
             if is_any_silent and term.is_out_of_touch(for_s=DEFAULT_TIMING.silence_s):
                 term.abandon("it is cut off from the store and from another orchestrator")

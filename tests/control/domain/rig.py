@@ -198,13 +198,19 @@ async def nodes_in_this_process(**options):
 class Leader:
     """`history` has all that each node's `on_report` was given."""
 
-    def __init__(self, directory, epoch=1):
+    def __init__(self, directory, epoch=1, **options):
         self.history = defaultdict(list)
         self.configs = {}
         self.fetched = []
         self.deaths = set()
         self.fleet = Fleet(
-            FABRIC, directory, epoch=epoch, blob=self._blob, on_report=self._note, on_death=self.deaths.add
+            FABRIC,
+            directory,
+            epoch=epoch,
+            blob=self._blob,
+            on_report=self._note,
+            on_death=self.deaths.add,
+            **options,
         )
 
     async def __aenter__(self):

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from tasuki.control.domain import fleet
 from tasuki.control.domain.fleet import reaches_a_controller
 from tasuki.wire.directory import Address
 from tests.control.domain.rig import CONTROLLERS, NODES, Leader
@@ -36,3 +37,13 @@ async def test_only_a_controller_that_answers_counts_as_reached(rig, leader):
     rig.kill(CONTROLLERS[0])
     rig.pause(CONTROLLERS[1])
     assert not await reaches_a_controller(rig.directory)
+
+
+async def test_a_successor_keeps_no_share_for_a_controller_that_was_absent_while_it_waited(rig, monkeypatch):
+    rig.kill("c0")
+    roll_call = fleet.RollCall(rig.directory)
+    await roll_call.begin()
+    monkeypatch.setattr(fleet, "_START_GRACE_S", 3600)
+    assert "c0" in roll_call.absent()
+    async with Leader(rig.directory, absent=roll_call.absent()) as leader:
+        await until(lambda: all(leader[node] for node in NODES))

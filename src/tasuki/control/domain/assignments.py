@@ -57,12 +57,14 @@ class Assignments:
         controllers: Collection[str],
         send: Callable[[str, FromLeader], None],
         cabled: Fabric | None = None,
+        *,
+        absent: Collection[str] = (),
     ) -> None:
         self.latest = 0
         self._send = send
         self._cabled = cabled
         self._homes = homes(fabric, controllers)
-        self._starting = set(controllers)
+        self._starting = set(controllers).difference(absent)
         self._heard_s: dict[str, float] = {}
         self._configs: dict[str, NodeConfig] = {}
         self._assigned: dict[str, _Assignment] = {}

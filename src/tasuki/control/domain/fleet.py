@@ -6,6 +6,7 @@ This keeps the connections. `assignments.py` decides who has which node, and who
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Collection, Mapping, Set
@@ -71,17 +72,51 @@ class _Connection:
 
 async def reaches_a_controller(directory: Directory) -> bool:
     """Say whether any controller completes a handshake. None is led, so this disturbs no leader."""
+    return any(await asyncio.gather(*(_reaches(each, directory) for each in directory.controllers)))
 
-    async def reaches(controller: str) -> bool:
-        try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
-                channel = await dial(controller, directory.controllers[controller], directory, FromController)
-        except OSError:
-            return False
-        channel.close()
-        return True
 
-    return any(await asyncio.gather(*map(reaches, directory.controllers)))
+async def _reaches(controller: str, directory: Directory) -> bool:
+    try:
+        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            channel = await dial(controller, directory.controllers[controller], directory, FromController)
+    except OSError:
+        return False
+    channel.close()
+    return True
+
+
+class RollCall:
+    """Gives the controllers their grace while a candidate waits out the leader's silence."""
+
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self._calling: asyncio.Task[None] | None = None
+        self._absent, self._called_s = frozenset[str](), -math.inf
+
+    def begin(self) -> asyncio.Task[None]:
+        """Call the roll, unless that is under way."""
+        if self._calling is None or self._calling.done():
+            self._calling = asyncio.create_task(self._call())
+        return self._calling
+
+    def absent(self) -> frozenset[str]:
+        """Return those that have just let a whole grace pass."""
+        return self._absent if time.monotonic() < self._called_s + 2 * _START_GRACE_S else frozenset()
+
+    async def _call(self) -> None:
+        absent = set(self._directory.controllers)
+
+        async def ask(controller: str) -> None:
+            while not await _reaches(controller, self._directory):  # noqa: ASYNC110
+                await asyncio.sleep(_REDIAL_S)
+            absent.remove(controller)
+
+        async with asyncio.TaskGroup() as tasks:
+            asking = [tasks.create_task(ask(controller)) for controller in absent]
+            await asyncio.sleep(_START_GRACE_S)
+            for task in asking:
+                task.cancel()
+        self._absent, self._called_s = frozenset(absent), time.monotonic()
 
 
 async def highest_epoch(directory: Directory) -> int:
@@ -116,6 +151,7 @@ class Fleet:
     nothing about its nodes. `ahead` is the epoch of any later leader that a node or controller has seen:
     this one is deposed, or the store has gone back.
     Once the fabric has changed, controllers and nodes are told of the `cabled` one, and of the nodes `added`.
+    No share is kept for the controllers that a `RollCall` has found `absent`.
     """
 
     def __init__(
@@ -130,6 +166,7 @@ class Fleet:
         on_death: Callable[[str], None] = lambda node: None,
         cabled: Fabric | None = None,
         added: Collection[str] = (),
+        absent: Collection[str] = (),
     ) -> None:
         self.ahead: int | None = None
         self._directory = directory
@@ -139,7 +176,7 @@ class Fleet:
         self._on_fed = on_fed
         self._on_death = on_death
         self._nodes = fabric.neighbours.keys()
-        self._assignments = Assignments(fabric, directory.controllers, self._send, cabled)
+        self._assignments = Assignments(fabric, directory.controllers, self._send, cabled, absent=absent)
         self._lead = messages.Lead(epoch, {name: directory.nodes[name] for name in added})
         self._connections: dict[str, _Connection] = {}
         self._last_reports: dict[str, NodeReport] = {}
