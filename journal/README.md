@@ -154,6 +154,7 @@ Some of these name a part that is still open.
 - [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
 - [A controller that had stopped reading made another get packet-ins twice](bug-a-stalled-controller-made-another-get-packet-ins-twice.md)
 - [A leader that lost only the store's ports held requests](bug-a-leader-without-the-store-holds-requests.md)
+- [A drain's detour kept borrowed room for good](bug-a-drains-detour-kept-a-loan-for-good.md)
 - [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
@@ -400,6 +401,7 @@ Some of these name a part that is still open.
 - [An earlier packet steered the plain split's parser on simple_switch](bug-an-earlier-packet-steered-the-plain-split.md)
 - [An edit after `VERIFY_AND_SAVE` lost a counter's write, and brought cleared counts back](bug-an-edit-after-a-save-lost-a-counters-write.md)
 - [An edit and a quick undo sent acknowledged digests again](bug-an-undo-sent-old-digests-again.md)
+- [An edit counted on copies behind a drained switch](bug-an-edit-counted-on-copies-behind-a-drain.md)
 - [An edit ended the wait for a paused switch](bug-an-edit-ended-the-wait-for-a-paused-switch.md)
 - [An edit of entries lost 24 races with nobody](bug-new-entries-lost-a-race-with-nobody.md)
 - [An edit of entries waited 30 s for a spare copy](bug-an-edit-of-entries-waited-for-a-spare.md)

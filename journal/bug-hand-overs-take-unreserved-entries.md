@@ -1,7 +1,8 @@
 # Open: the hand-over of a register takes route entries that nobody reserved
 
 **Seen.** In a run of fresh seeds by the project's lead: `--interruptions`, seed 4200253 at b8e55513. A drain never ended on switches of 16 route entries. That world
-places no obstructed rollout again. Built by hand with 8 entries, an acknowledged edit never goes live, and its status says that it is stuck.
+places no obstructed rollout again. In `--liveness`, seed 4200384, an edit never went live for the same reason.
+Built by hand with 8 entries, an acknowledged edit never goes live, and its status says that it is stuck.
 
 **Cause.** A placement reserves twice its entries on each switch. Routes that hand a register over have a few more, and keep them for as long as they serve.
 On a switch with none to spare, the next routes then never fit beside them.

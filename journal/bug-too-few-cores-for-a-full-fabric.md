@@ -18,6 +18,12 @@ of routes spans half the fabric, and takes 5 to 10 s to close there.
 Before, only of the work that was thrown away by one leader: [at a request's deadline](bug-a-slow-leader-never-finishes-an-edit.md), and
 [in races for room](bug-a-placement-lost-every-race.md). 
 
+Three later runs of the WAN, on six cores of a host that was otherwise full, had 12, 19 and 7 faults, and two of the Clos had one each. They led to
+[a rack's last report](bug-a-slow-step-hid-a-racks-last-report.md) and [a race with nobody](bug-new-entries-lost-a-race-with-nobody.md). What is left is time.
+In a run that logged each job there were seven leaders in three minutes. A split took up to 22 s with its wait, and each new leader made it again. A step that tries to claim
+blocked switches took up to 10 s, during which no routes are committed or closed. Keeping splits in the store was not tried. It needs a key that covers all their inputs,
+since a wrong match would run a wrong program, and it would not keep placements or rehearsals.
+
 **Test.** `test_an_edit_gets_through_leaders…` in `tests/rollout/test_time.py` is expected to fail. The rest takes a whole cluster and six minutes.
 
 **Cost.** None.

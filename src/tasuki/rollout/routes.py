@@ -561,7 +561,9 @@ class Router:
         They take the routes of a `step` of the schedule, if one is given. Those that are to rest on the
         schedule's routes `may_wait` for passing detours to leave them.
         """
-        for deployment in deployments:
+        leaving = situation.switches_in(AdminState.DRAINING, AdminState.DRAINED)
+        # Detours round a drain for maintenance last, so the room would never be given back.
+        for deployment in deployments if situation.state.under_maintenance().isdisjoint(leaving) else ():
             for newest in situation.state.generations_of(deployment.id)[-1:]:
                 lenders |= newest.borrows_from
         router, jobs = Router(lenders, step, may_wait=may_wait), []

@@ -26,7 +26,7 @@ from tasuki.place import (
 )
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
-from tasuki.rollout.routes import NO_ROUTES, harm
+from tasuki.rollout.routes import NO_ROUTES, harm, newly_stranded
 from tasuki.rollout.schedule import Schedule, along, explicit_routes, usable
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, ExplicitRoutes, Generation, Release, Step
@@ -272,9 +272,19 @@ class Walkthrough:
             if serving:
                 hosts = self._hosts(serving, loading.with_only(set(loading.lacking) - {switch}))
                 own = [self._posture_on(name, serving, hosts)]
-            if reasons := self._drain(switch, [*own, *self._others(name, coming)], room):
+            reasons = self._cut_off_by_evictions(own[0], loading) if own else ()
+            if reasons := reasons or self._drain(switch, [*own, *self._others(name, coming)], room):
                 blocked[switch] = reasons
         return _obstacle_of(blocked)
+
+    def _cut_off_by_evictions(self, posture: _Posture, loading: _Loading) -> tuple[Reason, ...]:
+        """List the flows that a posture strands, since the copies that it has left are behind a drain."""
+        if not isinstance(posture.routes, Routing) or not posture.routes.stranded:
+            return ()
+        name, release = posture.deployment, posture.release
+        return newly_stranded(
+            self._routes_at_rest(name, release, self._hosts(release, loading.before)), posture.routes
+        )
 
     def _load_late(self, name: str, coming: Release, loading: _Loading, room: _Room) -> Obstacle | None:
         """Find any order that works. Each load adds copies, so none can spoil another's step."""
@@ -292,8 +302,13 @@ class Walkthrough:
         return _obstacle_of(blocked)
 
     def _posture_on(self, name: str, release: Release, hosts: _Hosts) -> _Posture:
-        """Return how a release rests while it has these copies. It may do without some of them."""
+        """Return how a release rests while it has these copies. It may do without some of them.
+
+        That is not so if it would strand flows without them: no drain would then seem to do it any harm.
+        """
         for posture in self._postures[name]:
+            if isinstance(posture.routes, Routing) and posture.routes.stranded and posture.hosts != hosts:
+                continue
             is_of_it = posture.release is release or posture.release.placed == release.placed
             if is_of_it and all(a and set(a) <= set(b) for a, b in zip(posture.hosts, hosts, strict=True)):
                 return posture._replace(release=release, hosts=hosts)
