@@ -153,6 +153,7 @@ Some of these name a part that is still open.
 - [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
 - [A controller that had stopped reading made another get packet-ins twice](bug-a-stalled-controller-made-another-get-packet-ins-twice.md)
+- [A gone primary's id was never given up](bug-a-gone-primarys-id-was-never-given-up.md)
 - [A leader that lost only the store's ports held requests](bug-a-leader-without-the-store-holds-requests.md)
 - [A drain's detour kept borrowed room for good](bug-a-drains-detour-kept-a-loan-for-good.md)
 - [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_list_that_is_too_long_is_turned_down_without_a_look_at_each_item` in `tests/p4runtime/test_costly_requests.py`.
 
-**Cost.** None.
+**Cost.** One update may give a value set members with 32,768 fields in all, which is new. An entries file may give more.

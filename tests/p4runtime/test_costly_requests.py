@@ -23,6 +23,8 @@ from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.pipeline_configs import load_config
 from tasuki.entries import TableEntry, Verb
 from tasuki.errors import InputError
+from tasuki.p4runtime import value_sets
+from tasuki.p4runtime.pipeline import ValueSet
 from tasuki.writes import Written
 from tests.support.p4runtime import (
     IDS,
@@ -259,6 +261,13 @@ def test_a_list_that_is_too_long_is_turned_down_without_a_look_at_each_item(name
     with counted_steps() as steps, pytest.raises(GRPCError):
         kind.plan(pipeline, Verb.INSERT, message)
     assert len(steps) < 1000
+
+
+def test_so_are_the_members_of_a_vast_value_set():
+    vast = ValueSet(1, "vast", 1 << 30, {1: 32}, (32,), ())
+    members = [{"match": [{"field_id": 1, "exact": {"value": n.to_bytes(4)}}]} for n in range(40_000)]
+    with pytest.raises(GRPCError, match="fields in all"):
+        value_sets.read_members(vast, p4r.ValueSetEntry(members=members))
 
 
 async def test_a_graph_comes_from_its_worker_as_bytes(monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from unittest.mock import Mock
 
 import pytest
 from finsy.proto import p4r
@@ -83,3 +84,28 @@ async def test_a_relay_keeps_few_large_packets_for_the_next_leader():
         session.confirm(session.first_unconfirmed + len(session.unconfirmed))
         await asyncio.sleep(0)
     assert session.first_unconfirmed + len(session.unconfirmed) == 100
+
+
+@pytest.mark.parametrize(
+    ("told", "repeated"), [([Status.NOT_FOUND], None), ([Status.ALREADY_EXISTS, Status.NOT_FOUND], "10")]
+)
+async def test_a_relay_repeats_to_the_next_leader_only_an_id_that_it_has_seen_held(
+    told, repeated, monkeypatch
+):
+    """A newcomer would otherwise keep a gone primary's id from ever being given up."""
+
+    class Upstream:
+        async def __aiter__(self):
+            for status in told:
+                standing = {"election_id": {"low": 10}, "status": {"code": status.value}}
+                yield p4r.StreamMessageResponse(arbitration=standing).SerializeToString()
+
+        async def end(self):
+            pass
+
+    session, passing = _Session(responses=asyncio.Queue()), Relay([], None)
+    await relay._exchange(session, Upstream(), asyncio.Event())
+    monkeypatch.setattr(passing, "_at_leader", seeking := Mock(side_effect=LookupError))
+    with pytest.raises(LookupError):
+        await passing._join(session, {})
+    assert seeking.call_args.args[0].get(calls.HIGHEST_ELECTION_ID) == repeated

@@ -14,6 +14,9 @@ from tasuki.p4.settings import Member
 from tasuki.p4runtime.pipeline import ValueSet
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
 
+MOST_FIELDS_IN_AN_UPDATE = 1 << 15
+"""The leader reads them in one step."""
+
 
 def read_members(value_set: ValueSet, message: p4r.ValueSetEntry) -> list[Member]:
     """Return the members as an entries file would have them."""
@@ -21,6 +24,9 @@ def read_members(value_set: ValueSet, message: p4r.ValueSetEntry) -> list[Member
         raise GRPCError(
             Status.RESOURCE_EXHAUSTED, f"{value_set.name!r} has room for {value_set.size} members."
         )
+    if len(message.members) * len(value_set.field_bits) > MOST_FIELDS_IN_AN_UPDATE:
+        most = f"The members in an update may have {MOST_FIELDS_IN_AN_UPDATE} fields in all."
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
     numbers = [_read_member(value_set, member) for member in message.members]
     if len(set(numbers)) < len(numbers):
         raise invalid("The value set has a member twice.")

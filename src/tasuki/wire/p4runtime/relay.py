@@ -1,7 +1,7 @@
 """Passes one controller's calls on to whichever orchestrator leads, and hides a change of leader from it.
 
 A call whose outcome is unknown is made again under the same idempotency key, so it takes effect once. A
-stream is opened again with its last bid, and with the highest election id that it had been told of, so a
+stream is opened again with its last bid, and with the election id of the last primary it knew of, so a
 backup that reaches the new leader first is still a backup. Calls wait until the streams are back, since a
 write from a controller that has not yet bid would be refused. Packet-outs are kept until a leader confirms
 them, and are sent again to the next one. Packet-ins that the next one sends again are passed over.
@@ -109,6 +109,7 @@ class _Session:
 
     bid: bytes | None = None
     standing: p4r.MasterArbitrationUpdate | None = None
+    primarys_id: int | None = None
     requests: asyncio.Queue[bytes | None] = field(default_factory=lambda: asyncio.Queue(1))
     responses: asyncio.Queue[bytes] = field(default_factory=lambda: asyncio.Queue(1))
     is_in_place: asyncio.Event = field(default_factory=asyncio.Event)
@@ -125,6 +126,12 @@ class _Session:
     packets_had: LRUCache[bytes, tuple[bytes, int]] = field(
         default_factory=lambda: LRUCache(_REMEMBERED_ENDPOINTS)
     )
+
+    def note_standing(self, standing: p4r.MasterArbitrationUpdate) -> None:
+        """An id that it has never seen a primary hold may only be awaited, and must be free to lapse."""
+        self.standing = standing
+        if standing.status.code != Status.NOT_FOUND.value:
+            self.primarys_id = election_id_of(standing)
 
     def confirm(self, next_packet: int) -> None:
         while self.unconfirmed and self.first_unconfirmed < next_packet:
@@ -312,8 +319,8 @@ class Relay:
         if session.has_ended and not session.unconfirmed:
             return
         metadata = {**metadata, calls.FIRST_PACKET: f"{session.name} {session.first_unconfirmed}"}
-        if session.standing and (highest := election_id_of(session.standing)) is not None:
-            metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(highest)}
+        if session.primarys_id is not None:
+            metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(session.primarys_id)}
         if session.standing and session.standing.status.code == Status.OK.value:
             metadata = {**metadata, calls.WAS_PRIMARY: "1"}
         session.loan = None
@@ -460,7 +467,8 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
                     continue
                 if response.HasField("arbitration"):
                     is_news = not is_resuming or response.arbitration != session.standing
-                    session.standing, is_resuming = response.arbitration, False
+                    session.note_standing(response.arbitration)
+                    is_resuming = False
                     session.answered_bids += 1
                     session.is_in_place.set()
                     if not is_news:
