@@ -558,6 +558,28 @@ def test_a_restore_books_the_counts_that_have_left_their_switches_since_the_back
         assert state.totals["a"].counter_losses == booked
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_so_it_does_those_that_were_stored_for_a_switch_which_is_stopped_or_dead(is_stopped):
+    cluster = counting_cluster()
+    if is_stopped:
+        stop(cluster)
+    saved, latest, switch = cluster.leader.state, cluster.leader.state.draft(), min(cluster.fabric.switches)
+    silent_since_s, counted = None if is_stopped else 1.0, {"a:x": {"seen": {0: (20, 1280)}}}
+    latest.tallies[switch] = replace(latest.tallies[switch], counters=counted, silent_since_s=silent_since_s)
+    state = restoring.restored(saved, cluster.fabric, after_serial=0, now_s=0, latest=latest)
+    assert state.totals["a"].counter_losses == 1
+
+
+def test_each_deployment_keeps_the_higher_counts_of_a_backup_and_the_store():
+    cluster = counting_cluster()
+    cluster.deploy("b", "x")
+    saved, latest = cluster.leader.state.draft(), cluster.leader.state.draft()
+    add_to_totals(saved, "a", counts={"entered": 50, "delivered": 50})
+    add_to_totals(latest, "b", counts={"entered": 500, "delivered": 500})
+    counts = packet_counts(restoring.restored(saved, cluster.fabric, after_serial=0, now_s=0, latest=latest))
+    assert (counts["a"], counts["b"]) == (packet_counts(saved)["a"], packet_counts(latest)["b"])
+
+
 def test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach():
     cluster = counting_cluster()
     uplinks = [

@@ -10,7 +10,7 @@ from dataclasses import replace
 from tasuki.fabric import Fabric, Reason
 from tasuki.p4 import is_added
 from tasuki.place import Network, gate
-from tasuki.rollout import accounts
+from tasuki.rollout import accounts, counters
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RETIREMENT
@@ -37,8 +37,6 @@ def restored(
     `latest` is the state that it replaces, if that is the same store's. That knows what became of the
     backup's cells only if the backup `is_its_past`: it may be an old copy, or come from an earlier backup.
     """
-    if latest and _is_older(latest, saved):
-        latest = None
     state = saved.draft()
     state.serial = max(state.serial, after_serial)
     for generation in state.generations.values():
@@ -46,6 +44,8 @@ def restored(
             add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
     if latest:
         _keep_losses(state, latest, now_s)
+    if latest and latest.serial < saved.serial:
+        latest = None  # It is an old copy. Serials never fall, even in a restore.
     _book_unsaved_registers(state, latest if is_its_past else None, fabric, now_s)
     for current in filter(None, map(saved.current, saved.deployments)):
         keep_room_of_detour(state, current, is_stopping=True)
@@ -57,6 +57,7 @@ def restored(
         accounts.retire_node(state, node, now_s)
     if latest:
         _keep_packet_counts(state, latest, fabric, now_s)
+        _raise_packet_counts(state, saved)
     for name, counts in accounts.packet_counts(state).items():
         is_from_the_backup = name in state.deployments and not state.deployments[name].has_unclosed_routes
         if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
@@ -83,18 +84,14 @@ def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
             state.nodes[switch] = Node(admin_state=AdminState.DRAINED)
 
 
-def _is_older(replaced: State, saved: State) -> bool:
-    """Neither serials nor packet counts ever fall, even in a restore."""
-    ours, theirs = accounts.packet_counts(replaced), accounts.packet_counts(saved)
-    shared = replaced.deployments.keys() & saved.deployments.keys()
-    return replaced.serial < saved.serial or any(ours[n]["entered"] < theirs[n]["entered"] for n in shared)
-
-
 def _keep_losses(state: State, latest: State, now_s: float) -> None:
     """Losses stay booked. A program's counts go back too, if they have left their switches since."""
-    for name in sorted(state.deployments.keys() & latest.totals.keys()):
-        ours, theirs = state.totals.get(name, Totals()), latest.totals[name]
-        is_short = theirs.counters != ours.counters
+    for name in sorted(state.deployments.keys() & latest.deployments.keys()):
+        ours, theirs = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
+        in_backup, is_short = dict(counters.last_known(state, name)), theirs.counters != ours.counters
+        for (switch, segment), arrays in counters.last_known(latest, name):
+            may_forget = latest.is_stopped or latest.tallies[switch].silent_since_s is not None
+            is_short |= may_forget and any(arrays.values()) and arrays != in_backup.get((switch, segment))
         state.totals[name] = replace(
             ours,
             register_losses=max(ours.register_losses, theirs.register_losses),
@@ -134,6 +131,14 @@ def _keep_packet_counts(state: State, latest: State, fabric: Fabric, now_s: floa
         if lost := sum(generation.lost for generation in latest.generations_of(name)):
             add_to_totals(state, name, counts={"switch_failure": lost})
         state.deployments[name] = replace(state.deployments[name], has_unclosed_routes=True)
+
+
+def _raise_packet_counts(state: State, saved: State) -> None:
+    """A deployment that an earlier backup has brought back has lower counts than this one."""
+    present = accounts.packet_counts(state)
+    for name, counts in accounts.packet_counts(saved).items():
+        if counts["entered"] > present[name]["entered"]:
+            add_to_totals(state, name, counts=counts - present[name])
 
 
 def _book_unsaved_registers(state: State, latest: State | None, fabric: Fabric, now_s: float) -> None:
