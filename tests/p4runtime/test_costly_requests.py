@@ -5,7 +5,7 @@ import re
 import threading
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import grpc
 import pytest
@@ -16,7 +16,7 @@ from grpclib.exceptions import GRPCError
 from tasuki import api, p4
 from tasuki.control.entries import Reading
 from tasuki.control.http.routes.entries import _as_json
-from tasuki.control.inspection import splits
+from tasuki.control.inspection import splits, traces
 from tasuki.control.p4runtime import batches
 from tasuki.control.p4runtime.kinds import kind_of
 from tasuki.control.p4runtime.switch import Pipelines
@@ -289,3 +289,18 @@ def test_a_graph_that_repeats_long_names_beyond_all_use_is_turned_down(monkeypat
     monkeypatch.setattr(splits, "_graph", lambda *_: graph)
     with pytest.raises(InputError, match="over 64 MiB"):
         splits._encoded_graph(SimpleNamespace(name="app"), b"", None)
+
+
+async def test_so_is_such_a_trace(monkeypatch):
+    async def run(job, _tenant):
+        return job()
+
+    step = api.TraceStep(kind="replication", text="n" * (1 << 20))
+    monkeypatch.setattr(traces, "snapshot_of", AsyncMock())
+    monkeypatch.setattr(
+        traces,
+        "follow",
+        lambda *_: api.Trace(version=1, generation=1, hops=(), drop=None, steps=(step,) * 64),
+    )
+    with pytest.raises(InputError, match="over 64 MiB"):
+        await traces.trace(SimpleNamespace(workers=SimpleNamespace(run=run)), None, Mock(), "tenant")

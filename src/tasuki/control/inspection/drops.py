@@ -12,6 +12,7 @@ from itertools import islice
 import msgspec
 
 from tasuki import api, p4
+from tasuki.control.inspection import answers
 from tasuki.control.inspection.narration import Narrator, copies_of
 from tasuki.control.inspection.sources import sessions_left_out
 from tasuki.control.inspection.traces import MOST_COPIES, Snapshot, most_passes, port_of, serving, snapshot_of
@@ -27,8 +28,8 @@ _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictio
 
 async def sample_drops(
     leader: Leader, deployment: Deployment, wanted: api.DropSampleRequest, tenant: str | None
-) -> api.DropSamples:
-    """Have the segments' hosts sample for a while, and explain the commonest of the drops."""
+) -> bytes:
+    """Have the hosts sample for a while, and explain the commonest drops: `api.DropSamples` as JSON."""
     async with _turns.setdefault(deployment.id, asyncio.Lock()):
         situation = leader.situation()
         hosts = [switch for switch in serving(situation, deployment)[1].switches if situation.up(switch)]
@@ -37,10 +38,10 @@ async def sample_drops(
         encoded = await _sample_at(leader, hosts, deployment, goes_on=False)
     sampled, dropped = await leader.workers.run(partial(_commonest, encoded, wanted.most_packets), tenant)
     if not dropped:
-        return api.DropSamples(sampled=sampled, drops=())
+        return api.DropSamples(sampled=sampled, drops=()).model_dump_json().encode()
     snapshot = await snapshot_of(leader, deployment)
-    drops = await leader.workers.run(partial(_explain, snapshot, dropped), tenant)
-    return api.DropSamples(sampled=sampled, drops=drops)
+    explaining = partial(_explained_samples, sampled, snapshot, dropped)
+    return await leader.workers.run(partial(answers.encoded, explaining), tenant)
 
 
 async def send_packet(
@@ -71,6 +72,12 @@ def _commonest(encoded: Mapping[str, bytes], most: int) -> tuple[int, list[tuple
     runs = {switch: msgspec.json.decode(each, type=list[SegmentRun]) for switch, each in encoded.items()}
     sampled = sum(run.frame is not None for of_switch in runs.values() for run in of_switch)
     return sampled, Counter(dropped_packets(runs)).most_common(most)
+
+
+def _explained_samples(
+    sampled: int, snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]
+) -> api.DropSamples:
+    return api.DropSamples(sampled=sampled, drops=_explain(snapshot, dropped))
 
 
 def _explain(snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]) -> tuple[api.DropSample, ...]:

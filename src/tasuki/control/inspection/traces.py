@@ -13,6 +13,7 @@ from itertools import islice
 from typing import Any
 
 from tasuki import api, p4
+from tasuki.control.inspection import answers
 from tasuki.control.inspection.arrays import clock_lag_us, read_pages
 from tasuki.control.inspection.narration import Narrator, Passes, copies_of
 from tasuki.control.inspection.sources import document_of, sessions_left_out
@@ -71,9 +72,11 @@ class Snapshot:
 
 async def trace(
     leader: Leader, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
-) -> api.Trace:
+) -> bytes:
+    """Return an `api.Trace` as JSON."""
     snapshot = await snapshot_of(leader, deployment, port=packet.port)
-    return await leader.workers.run(partial(follow, snapshot, packet.port, packet.frame_bytes()), tenant)
+    following = partial(follow, snapshot, packet.port, packet.frame_bytes())
+    return await leader.workers.run(partial(answers.encoded, following), tenant)
 
 
 def serving(situation: Situation, deployment: Deployment) -> tuple[Generation, Release]:

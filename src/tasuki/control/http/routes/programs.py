@@ -43,10 +43,11 @@ async def read_registers(
     return await inspection.read_registers(context.leader, context.find(name), only=register, start=start)
 
 
-@router.post("/trace")
-async def trace_packet(name: str, packet: api.TraceRequest, context: Context) -> api.Trace:
+@router.post("/trace", response_model=api.Trace)
+async def trace_packet(name: str, packet: api.TraceRequest, context: Context) -> Response:
     """One packet's way over the routes, entries and registers of this moment. Nothing is sent."""
-    return await inspection.trace(context.leader, context.find(name), packet, context.tenant)
+    encoded = await inspection.trace(context.leader, context.find(name), packet, context.tenant)
+    return Response(encoded, media_type="application/json")
 
 
 @router.post("/packets", status_code=204)
@@ -55,7 +56,8 @@ async def send_packet(name: str, packet: api.TraceRequest, context: Context) -> 
     await inspection.send_packet(context.leader, context.situation, context.find(name), packet)
 
 
-@router.post("/drop-samples")
-async def sample_drops(name: str, wanted: api.DropSampleRequest, context: Context) -> api.DropSamples:
+@router.post("/drop-samples", response_model=api.DropSamples)
+async def sample_drops(name: str, wanted: api.DropSampleRequest, context: Context) -> Response:
     """Watch the live traffic for a while, and show packets that the program dropped, and why."""
-    return await inspection.sample_drops(context.leader, context.find(name), wanted, context.tenant)
+    encoded = await inspection.sample_drops(context.leader, context.find(name), wanted, context.tenant)
+    return Response(encoded, media_type="application/json")
