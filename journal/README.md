@@ -430,6 +430,7 @@ Some of these name a part that is still open.
 - [An old word of stuck packets held a port back for 2 s](bug-an-old-word-of-stuck-packets-held-a-port.md)
 - [An old word of stuck packets held flows up after a healing](bug-an-old-word-of-stuck-packets-held-flows-up.md)
 - [An owner let out packets before it noticed a cut, and their writes were lost](bug-an-owner-ran-on-before-it-noticed-a-cut.md)
+- [An owner that woke into a flip let out packets whose writes were lost](bug-a-woken-owner-let-overtaken-packets-out.md)
 - [An undo after a change of leader sent old digests again](bug-an-undo-after-a-change-of-leader-sent-old-digests.md)
 - [An undo brought a deleted deployment back](bug-an-undo-revived-a-deleted-deployment.md)
 - [An undo brought back rows that its version never had](bug-an-undo-brought-back-deleted-rows.md)

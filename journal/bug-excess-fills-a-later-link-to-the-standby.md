@@ -5,7 +5,7 @@ standby's slow. On evenly slow links they took up to 1.2 s, and before receipts 
 
 **Cause.** An owner shed excess by the speed of its own first link.
 
-**Fix.** Each relay puts into a receipt the speed of the slowest link beyond it. Unlike a figure in the routes, that follows a change of the fabric.
+**Fix.** Each relay puts into a receipt the speed of the slowest link beyond it. Unlike a figure in the routes, that follows a change of the fabric, at which each relay sends one unasked.
 
 **Test.** `test_so_it_is_while_they_fill_a_later_link_of_that_route` in `tests/forwarding/test_standbys.py`.
 

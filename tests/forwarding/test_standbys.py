@@ -257,6 +257,36 @@ def test_what_waits_in_an_owner_that_is_cut_off_leaves_only_if_its_cells_go_on(e
     assert scene.counts_are_exact()
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("hears_of_the_flip", ["before", "after"])
+def test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_overtaken(
+    hears_of_the_flip, seed
+):
+    """The new routes keep it as the owner, and were laid before it stood still."""
+    scene = Scene(stateful(1, "b"), seed)
+    send(scene, 10)
+    scene.prepare(stateful(2, "b"))
+    send_unheard(scene, 10, "bd", "bc")
+    scene.paused.add("b")
+    for switch in "acd":  # The rack that it delivers to has not missed it.
+        scene.nodes[switch].end_session("b")
+        scene.pump(switch)
+    send(scene, 10)
+    scene.commit("west", "tenant", (1, 2))
+    scene.run()
+    scene.queues.pop(("east", "b"), None)
+    if hears_of_the_flip == "before":
+        scene.nodes["b"].commit("tenant", (1, 2))
+    for switch in "acd":
+        scene.cut("b", switch)
+    scene.nodes["b"].commit("tenant", (1, 2))
+    wake(scene, "b")
+    retry(scene)
+    send(scene, 10)
+    assert scene.counts_are_exact()
+    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
+
+
 def test_an_owner_that_has_stopped_with_a_receipt_for_all_that_has_left_is_not_ahead():
     scene = Scene(stateful(1, "b"))
     send(scene, 10)
@@ -415,7 +445,6 @@ def test_so_it_is_while_they_fill_a_later_link_of_that_route(was_fast):
     scene, in_flight = (Scene if was_fast else SceneWithASlowRelay)(stateful(1, "b", between="c")), deque()
     if was_fast:
         scene.nodes["c"].recable(square(mbps=1e-5).cabling("c"))
-        send(scene, 1)  # Its receipt tells the owner of the change.
     for mark in (0, 0, 0, EXCESS):
         send_past_the_route(scene, mark)
         tick_with_a_slow_route(scene, in_flight, 4, ("c", "d"))

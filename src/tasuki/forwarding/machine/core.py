@@ -112,7 +112,7 @@ class NodeMachine:
         self._registers = Registers(new_cells, new_buckets or new_cells)
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         self._budget_bytes = fabric.metadata_budget_bytes
-        self.recable(fabric.cabling(name))
+        self._add_links(fabric.cabling(name))
         self._generations = self._traffic.generations
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._newest_held = 0
@@ -136,6 +136,11 @@ class NodeMachine:
 
     def recable(self, cabling: Cabling) -> None:
         """Takes on new links, and a new budget and MTU. Generations that it holds keep the MTU they had."""
+        self._add_links(cabling)
+        for generation in self._generations.values():
+            self._closing.receipts.tell_speeds(generation)
+
+    def _add_links(self, cabling: Cabling) -> None:
         self._traffic.endpoints, self._single_homed = cabling.endpoints, cabling.single_homed
         for neighbour, mbps in cabling.mbps.items():
             most_bytes = cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES

@@ -57,6 +57,12 @@ class Receipts:
             stamps = tuple(self._registers.stamp(register.id) for register in vertex.registers)
             self._send_back(vertex, stamps)
 
+    def tell_speeds(self, generation: Generation) -> None:
+        """Has each relay send a receipt for nothing, since its link may have another speed now."""
+        for vertex in generation.senders_of_writes.values():
+            if vertex.is_open and generation.dead.isdisjoint(vertex.entry.sources):
+                self._send_back(vertex, ())
+
     def _send_back(self, vertex: Vertex, stamps: tuple[Stamp, ...]) -> None:
         """Like a `Repeat`, it needs no open edge."""
         receipt = Receipt(vertex.generation.number, vertex.index, stamps, self._bytes_per_s(vertex))
@@ -238,7 +244,21 @@ class Receipts:
         if not self._registers.may_have_a_rival(run):
             return any(user.is_owner or isinstance(user.entry.action, Export) for user in later)
         has_imports = any(isinstance(user.entry.action, Import) for user in later)
-        return any(user.is_owner for user in later) and not has_imports
+        owners = [user for user in later if user.is_owner]
+        return bool(owners) and not has_imports and not _may_be_replaced(owners[-1], later)
+
+
+def _may_be_replaced(owner: Vertex, users: Sequence[Vertex]) -> bool:
+    """Whether a standby has claimed a later generation, or could have done so unheard.
+
+    One that has taken over does that, if the routes were laid before it had.
+    """
+    exports = [
+        user
+        for user in users
+        if user.generation is owner.generation and isinstance(user.entry.action, Export)
+    ]
+    return owner.is_deposed or (bool(exports) and all(e.is_broken or not e.hop_for_writes for e in exports))
 
 
 def _is_late(gate: Gate) -> bool:
