@@ -524,6 +524,7 @@ Some of these name a part that is still open.
 - [Reading a large register killed both its switches](bug-large-register-kills-switches.md)
 - [Reading or setting many counters silenced the leader](bug-many-counters-silenced-the-leader.md)
 - [Refusals were falsely proven](bug-false-proofs.md)
+- [Repairs in quick succession kept an owner busy for 20 s](bug-many-resumes-kept-an-owner-busy.md)
 - [Requests had no deadline](bug-requests-had-no-deadline.md)
 - [Routes between the flip and the last copy were charged to nobody](bug-routes-on-early-copies-were-charged-to-nobody.md)
 - [Setting the clock back froze the planner](bug-a-clock-set-back-froze-the-planner.md)

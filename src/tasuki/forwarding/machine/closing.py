@@ -78,7 +78,7 @@ class Closing:
             elif vertex.vni is not None and (generation.routes.resumers or self._has_earlier_packets(vertex)):
                 self.resume_wait_ticks[vertex] = RESUME_WAIT_TICKS
                 self._traffic.back_up(vertex)
-            elif vertex.is_owner and self._senior_runs(vertex):
+            elif vertex.is_owner and self._has_a_senior(vertex):
                 self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
         for vertex in generation.vertices:
             if isinstance(action := vertex.entry.action, Run):
@@ -281,20 +281,23 @@ class Closing:
             seniors = [other for other in self._deliveries if _delivers_before(other, vertex)]
             is_first = not seniors and not self.stragglers.are_ahead_of(vertex)
             return (keeps_order and not is_first) or any(other.held for other in seniors)
-        if vertex in self.order_wait_ticks and any(
-            keeps_order or run.held for run in self._senior_runs(vertex)
-        ):
+        if vertex in self.order_wait_ticks and self._has_a_senior(vertex, with_packets=not keeps_order):
             return True
         if vertex.gate and vertex.gate.is_overdue and vertex not in self._traffic.deferring:
             return True
         return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
 
-    def _senior_runs(self, run: Vertex) -> list[Vertex]:
-        """Those of this generation whose resumed packets are to meet a `Run`'s registers before its own."""
-        owners = (other for other in self._registers.sharing(run) if other.is_owner and not other.closed)
-        return [
-            each for each in owners if each.generation is run.generation and each.seniority < run.seniority
-        ]
+    def _has_a_senior(self, run: Vertex, *, with_packets: bool = False) -> bool:
+        """Whether another's resumed packets, in this generation, are to meet a `Run`'s registers first.
+
+        After several repairs hundreds share a register, and each asks whenever one closes. So it is lean.
+        """
+        for other in self._registers.sharing(run):
+            if other.closed or other.generation is not run.generation or (with_packets and not other.held):
+                continue
+            if other.is_owner and other.seniority < run.seniority:
+                return True
+        return False
 
     def _awaits_stragglers(self, run: Vertex) -> bool:
         """Whether an owner that is ready to begin holds its packets for earlier ones on a switch.

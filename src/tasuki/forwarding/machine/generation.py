@@ -10,6 +10,7 @@ from typing import Any, Protocol
 from tasuki.forwarding.entries import (
     TO_STANDBY,
     UNRUN,
+    Action,
     Deliver,
     Entry,
     Export,
@@ -86,6 +87,17 @@ class Gate:
         return self.is_open or self.receipts.get(register_id, (0, 0)) < self.left_without_receipt[register_id]
 
 
+def _registers_of(action: Action, routes: NodeRoutes) -> tuple[Register, ...]:
+    match action:
+        case Run(segment=segment):
+            return routes.bindings[segment].registers
+        case Export(registers=registers, witness_of=witness_of):
+            return registers + witness_of
+        case Import(registers=registers):
+            return registers
+    return ()
+
+
 class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`.
 
@@ -124,11 +136,14 @@ class Vertex:
         "hops_in_use",
         "index",
         "is_a_dead_end",
+        "is_owner",
         "is_waking",
         "lacks_cells",
         "left_to_a_resume",
         "received_from",
+        "registers",
         "runner",
+        "seniority",
         "sent_stamps",
         "sent_to",
         "sources",
@@ -144,6 +159,11 @@ class Vertex:
         self.entry = entry
         self.index = index
         self.tag = tag
+        action = entry.action
+        self.registers = _registers_of(action, generation.routes)
+        self.is_owner = isinstance(action, Run) and not action.standby and bool(self.registers)
+        # Of two entries that one flow's packets reach, the one with the lower gets the earlier packets.
+        self.seniority = (*(action.rank if isinstance(action, Run | Deliver) else ()), generation.number)
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
         self.gate: Gate | None = None
@@ -188,17 +208,6 @@ class Vertex:
         if isinstance(self.entry.action, Ingress):
             return not self.generation.superseded
         return bool(self.sources)
-
-    @property
-    def seniority(self) -> tuple[int, ...]:
-        """Of two entries that one flow's packets reach, the one with the lower gets the earlier packets."""
-        action = self.entry.action
-        return (*(action.rank if isinstance(action, Run | Deliver) else ()), self.generation.number)
-
-    @property
-    def is_owner(self) -> bool:
-        action = self.entry.action
-        return isinstance(action, Run) and not action.standby and bool(self.registers)
 
     @property
     def buffers_unrun(self) -> bool:
@@ -246,17 +255,6 @@ class Vertex:
     def admits(self) -> bool:
         """Whether its packets start from an endpoint."""
         return isinstance(self.entry.action, Ingress | Resume) and bool(self.generation.routes.ports)
-
-    @property
-    def registers(self) -> tuple[Register, ...]:
-        match self.entry.action:
-            case Run(segment=segment):
-                return self.generation.routes.bindings[segment].registers
-            case Export(registers=registers, witness_of=witness_of):
-                return registers + witness_of
-            case Import(registers=registers):
-                return registers
-        return ()
 
     @property
     def digests(self) -> Sequence[Digests]:

@@ -1,0 +1,14 @@
+# Repairs in quick succession kept an owner busy for 20 s
+
+**Seen.** A tester of the data plane paused a controller, and then the owner of a recirculating program's registers. In 2 of 91 tries the flows then stood still for 19 and 29 s.
+
+**Cause.** Each repair resumes every place at which the last one's owner may hold packets, with a `Run` for each pass and segment still to go. The fourth in a row gave that owner over 300.
+Whenever one closed, each of the others listed all those that go before it. Replayed in memory, the two stored states took 22 and 35 s of processor time, with no packet.
+
+**What was mended.** An entry stops at the first that goes before it, and knows its own rank and registers. The same states take 1.6 and 3.5 s. The tester's run was not repeated.
+
+**What is left.** The number of entries still grows with each such repair. To resume only places that can have packets was not tried: one that is missed reorders a flow at its register.
+
+**Test.** `tests/forwarding/test_many_resumes.py`. What is left has none.
+
+**Cost.** None.
