@@ -500,6 +500,30 @@ def test_a_flip_that_keeps_a_silent_owner_keeps_what_its_standby_ran_in_the_old_
     assert scene.counts_are_exact()
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_does_not_stand_in_on_the_cells_of_an_earlier_stint(seed):
+    """It has kept them while the owner went on in routes without it, and the owner pauses as it returns."""
+    scene, alone, third = Scene(stateful(1, "b"), seed), Graph(2, registers=(COUNT,)), stateful(3, "b")
+    run = alone.add("b", Run(0, 1), {2: (alone.add("east", Deliver(2)),)})
+    alone.add("west", Ingress(1, (1.0,)), {0: (alone.add("a", Forward(), {0: (run,)}),)})
+    send(scene, 10)
+    scene.prepare(alone.routes())
+    scene.flip(alone.routes())
+    scene.run()
+    send(scene, 10)
+    scene.prepare(third)
+    fence(scene, "b")
+    scene.commit("west", "tenant", (1, 2, 3))
+    scene.run()
+    send(scene, 10)
+    assert len(scene.delivered) == 20
+    wake(scene, "b")
+    for _ in range(3):
+        retry(scene)
+    assert len(scene.delivered) == 30
+    assert scene.counts_are_exact()
+
+
 @pytest.mark.parametrize("running", "bd")
 def test_a_holder_that_later_routes_leave_out_runs_no_more_for_a_rack_that_has_not_flipped(running):
     scene, graph = Scene(stateful(1, "b")), Graph(2, registers=(COUNT,))

@@ -232,12 +232,16 @@ class Registers:
         """Whether a `Run` would meet other cells than the register's, if it were given packets.
 
         An owner needs every hand-over whole. A standby needs that and cells that an owner has had, or else
-        those of its own owner. To have missed an earlier generation's writes is as bad as a broken hand-over.
+        those of its own owner. To have missed an earlier generation's writes is as bad as a broken hand-over,
+        and a standby may have if it has no stamp of the last.
         """
         generation = run.generation
         broken = {register.id for vertex in generation.broken_hand_overs for register in vertex.registers}
         for array in self._arrays_of(run):
             has_missed = array.stamp < array.heard_of < (2 * generation.number, 0)
+            has_missed |= not is_added(array.register.name) and array.stamp[0] < 2 * (
+                generation.predecessor or 0
+            )
             is_short = array.register.id in broken or (standby and (has_missed or array.stamp <= RESTORED))
             if is_short and array.register.id not in generation.confirmed:
                 return True
