@@ -357,6 +357,7 @@ Some of these name a part that is still open.
 - [A stranger's junk got a tenant shed](bug-junk-got-a-tenant-shed.md)
 - [A stream ended after several changes of leader](bug-a-stream-ended-after-several-leaders.md)
 - [A stream of failures held up every edit and drain](bug-steady-failures-held-every-edit.md)
+- [A switch that became a standby again stood in on the cells of its earlier stint](bug-a-returning-standby-stood-in-on-old-cells.md)
 - [A switch that both routes crossed let both holders run in a cut](bug-a-shared-switch-let-both-holders-run.md)
 - [A switch took its supervisor's port in an upgrade](bug-a-switch-took-its-supervisors-port.md)
 - [A switch was listed as drained while it carried traffic](bug-a-drained-switch-carried-traffic.md)

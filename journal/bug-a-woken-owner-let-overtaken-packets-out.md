@@ -1,7 +1,7 @@
 # An owner that woke into a flip let out packets whose writes were lost
 
 **Seen.** A tester of the data plane twice saw delivered packets' writes go missing after a pause of their owner, with no leader at the waking, and could not repeat it.
-This case was then found by reading and built by hand. It fits, down to the late packets, but those runs kept no record that would prove it.
+This case was then found by reading and built by hand. It fits, down to the late packets, but those runs kept no record that would prove it. A tester of the forwarding fixes then repeated such counts with a pause at a drain's flip.
 
 **Cause.** An owner whose routes to its standby are broken opens its gate if later routes keep it as the owner, with no hand-over. But those may have been laid before
 its standby took over. That then [claims them too](bug-a-flip-wiped-what-a-standby-ran.md), and the packets that had waited at the gate left with counts that it had given out again.

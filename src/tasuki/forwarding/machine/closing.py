@@ -314,7 +314,7 @@ class Closing:
         elif not run.is_deposed and self.stragglers.are_ahead_of(run):
             if not self._yet_to_run[run]:
                 self._yet_to_run[run], self.order_wait_ticks[run] = True, ORDER_WAIT_TICKS
-            if self.order_wait_ticks[run]:
+            if self.order_wait_ticks.get(run):  # A wait ends if it comes to lack its cells.
                 return True
         del self._yet_to_run[run]
         return False
