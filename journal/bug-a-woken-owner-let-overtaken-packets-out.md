@@ -6,7 +6,7 @@ This case was then found by reading and built by hand. It fits, down to the late
 **Cause.** An owner whose routes to its standby are broken opens its gate if later routes keep it as the owner, with no hand-over. But those may have been laid before
 its standby took over. That then [claims them too](bug-a-flip-wiped-what-a-standby-ran.md), and the packets that had waited at the gate left with counts that it had given out again.
 
-**Fix.** They are dropped, as a replaced owner's are, if the later routes have been claimed, or do not reach the standby either.
+**Fix.** They are dropped, as a replaced owner's are, if the later routes have been claimed, or do not reach the standby either, or if the owner has had no receipt since it stood still.
 
 | option | why it lost |
 |---|---|

@@ -287,6 +287,30 @@ def test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_o
     assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_nor_if_it_binds_those_routes_only_as_it_wakes(seed):
+    """They reach its standby then, whose claims are still on their way."""
+    scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
+    send(scene, 10)
+    send_unheard(scene, 10, "bd", "bc")
+    scene.paused.add("b")
+    for switch in "acd":
+        scene.nodes[switch].end_session("b")
+        scene.pump(switch)
+    send(scene, 10)
+    scene.queues.pop(("east", "b"), None)
+    scene.nodes["b"].note_standstill()
+    for switch in "acd":
+        scene.cut("b", switch)
+    scene.resume("b")
+    scene.prepare(second)
+    scene.commit("b", "tenant", (1, 2))
+    retry(scene)
+    send(scene, 10)
+    assert scene.counts_are_exact()
+    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
+
+
 def test_an_owner_that_has_stopped_with_a_receipt_for_all_that_has_left_is_not_ahead():
     scene = Scene(stateful(1, "b"))
     send(scene, 10)

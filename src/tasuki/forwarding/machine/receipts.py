@@ -244,6 +244,8 @@ class Receipts:
         if not self._registers.may_have_a_rival(run):
             return any(user.is_owner or isinstance(user.entry.action, Export) for user in later)
         has_imports = any(isinstance(user.entry.action, Import) for user in later)
+        if run.gate and any(lot.is_urgent for lot in run.gate.lots):
+            return False  # It has had no receipt since it stood still, so a claim may be on its way.
         owners = [user for user in later if user.is_owner]
         return bool(owners) and not has_imports and not _may_be_replaced(owners[-1], later)
 
