@@ -268,7 +268,7 @@ async def _give_up_on_earlier_primaries(controller: Controller) -> None:
         _tell(told)
 
 
-def _leave(controller: Controller, *, may_return: bool) -> None:
+def _leave(controller: Controller, *, may_return: bool = False) -> None:
     controllers = controller.switch.controllers
     if may_return and controllers.arbiter.is_primary(controller):
         controllers.awaited_until_s = time.monotonic() + RETURN_WITHIN_S
