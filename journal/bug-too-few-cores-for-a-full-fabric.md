@@ -24,6 +24,9 @@ In a run that logged each job there were seven leaders in three minutes. A split
 blocked switches took up to 10 s, during which no routes are committed or closed. Keeping splits in the store was not tried. It needs a key that covers all their inputs,
 since a wrong match would run a wrong program, and it would not keep placements or rehearsals.
 
+At cf97658e the WAN had 3 faults and the Clos 1. One was a drain that was undecided after a minute in which the leader failed three times. The others were 16 to 78 packets
+that were lost although they were sent 1 to 3.5 s before a node failed. They were probably still on their way, which was not traced.
+
 **Test.** `test_an_edit_gets_through_leaders…` in `tests/rollout/test_time.py` is expected to fail. The rest takes a whole cluster and six minutes.
 
 **Cost.** None.
