@@ -8,10 +8,13 @@ its standby took over. That then [claims them too](bug-a-flip-wiped-what-a-stand
 
 **Fix.** They are dropped, as a replaced owner's are, if the later routes have been claimed, or do not reach the standby either, or if the owner has had no receipt since it stood still.
 
+The tester's script then still repeated counts, and a trace showed a second cause. Routes that are laid while a woken owner's links are held down may give it only one route to its standby.
+At its next pause it took the break for the standby's death, and opened its gate. It now waits 30 ticks for a `Claim`, as [a woken standby](bug-a-frozen-standby-once-repeated-counts.md) does for an `Ahead`.
+
 | option | why it lost |
 |---|---|
 | Keep them until the later generation has a receipt | That generation's `Run` waits for the old one to close, which waits for them. |
 
-**Test.** `test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_overtaken` in `tests/forwarding/test_standbys.py`.
+**Test.** `test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_overtaken`, the test after it, and `test_so_does_an_owner_wait_to_hear_whether_its_standby_did`, in `tests/forwarding/test_standbys.py`.
 
 **Cost.** An owner that is cut off in a flip drops what waits at its gate, as `switch_failure`, even if its standby has not taken over.

@@ -7,6 +7,7 @@ from itertools import product
 import pytest
 
 from tasuki.forwarding import Deliver, Export, Forward, Ingress, Phase, Run
+from tasuki.forwarding.machine.closing import WAKING_TICKS
 from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
 from tasuki.forwarding.messages import Claim, Writes
 from tasuki.forwarding.packets import EXCESS, record
@@ -374,6 +375,33 @@ def test_a_standby_that_wakes_with_a_backlog_waits_to_hear_whether_its_owner_wen
     scene = Scene(stateful(1, "b", between="c"), seed)
     write_while_the_standbys_side_is_frozen(scene)
     assert counts_of_the_backlog(scene) == [2, 3, 4]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("standby", ["has taken over", "is dead"])
+def test_so_does_an_owner_wait_to_hear_whether_its_standby_did(standby, seed):
+    scene = Scene(stateful(1, "b", between="c"), seed)
+    send(scene, 10)
+    send_unheard(scene, 10, "bc")
+    if standby == "is dead":
+        scene.nodes["b"].note_standstill()
+        scene.kill("d")
+    else:
+        scene.paused.add("b")
+        for switch in "acd":  # The rack that it delivers to has not missed it.
+            scene.nodes[switch].end_session("b")
+            scene.pump(switch)
+        send(scene, 10)
+        scene.queues.pop(("east", "b"), None)
+        scene.nodes["b"].note_standstill()
+        for switch in "acd":
+            scene.cut("b", switch)
+        wake(scene, "b")
+    for _ in range(WAKING_TICKS):
+        scene.tick_all()
+    send(scene, 10)
+    assert len(scene.delivered) == 30
+    assert scene.counts_are_exact()
 
 
 def test_a_standby_that_has_stood_still_stands_in_for_a_dead_owner_after_that_wait():

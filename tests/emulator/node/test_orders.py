@@ -50,8 +50,8 @@ async def test_a_write_waits_unmade_while_the_standby_has_yet_to_get_the_cells(s
     owner = rig.nodes["b"]
     rig.install(stateful(1, "b", deliver_to=rig.deliver_to))
     await rig.reach(1, Phase.READY)
-    owner.commit("tenant", (1,))
     with rig.stopped("d"):
+        owner.commit("tenant", (1,))
         writing = asyncio.create_task(write(owner, 1, 5))
         await asyncio.sleep(0)
         assert (writing.done(), owner.cells(COUNT.id)[0]) == (False, 0)

@@ -31,7 +31,7 @@ ORDER_WAIT_TICKS = 40
 RESUME_WAIT_TICKS = 40
 # How many an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
-# How many a standby that has stood still allows for its links to return, and to bring an `Ahead`.
+# How many a holder that has stood still allows for its links to return, and to bring an `Ahead` or a `Claim`.
 WAKING_TICKS = 30
 
 
@@ -222,12 +222,14 @@ class Closing:
                 self.receipts.doubt(gate)
 
     def doubt_breaks(self, generation: Generation) -> None:
-        """Keeps a standby from taking its own silence for its owner's, where a break's place says nothing."""
+        """Keeps a holder from taking its own silence for the other's, where a break's place says nothing."""
         for vertex in generation.vertices:
-            match vertex.entry.action:
-                case Import(hand_over=False, relays=relays, shared=shared) if relays is None or shared:
-                    if vertex.break_before is None:
-                        vertex.is_waking, self.waking_ticks[vertex] = True, WAKING_TICKS
+            action = vertex.entry.action
+            if not isinstance(action, Export | Import) or action.hand_over:
+                continue
+            is_whole = vertex.break_before is None and vertex.break_after is None
+            if is_whole and (action.relays is None or action.shared):
+                vertex.is_waking, self.waking_ticks[vertex] = True, WAKING_TICKS
 
     def review_gate(self, gate: Gate) -> None:
         if self.receipts.is_out_of_date(gate):

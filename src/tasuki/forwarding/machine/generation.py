@@ -105,7 +105,7 @@ class Vertex:
     One that `gives_way` buffers them for a later generation, which runs them behind earlier ones.
     At both ends of a hand-over, `attempt` is the last repetition of it that is over. On a route of register
     writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
-    An `Import` `is_waking` while a break may be due to its own node's standstill.
+    An end of one `is_waking` while a break may be due to its own node's standstill.
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
     `run_s` was at its first turn since.
 
@@ -224,14 +224,13 @@ class Vertex:
 
         A break at a switch that both routes cross counts too, or one dead relay would stop both holders.
         """
-        match self.entry.action:
-            case Export(relays=relays, shared=shared) if self.break_after is not None:
-                return relays is None or self.break_after >= relays or self.break_after in shared
-            case Import(relays=relays, shared=shared) if self.break_before is not None:
-                if relays is not None and self.break_before >= relays:
-                    return True
-                return (relays is None or self.break_before in shared) and not self.is_waking
-        return False
+        action = self.entry.action
+        reached = self.break_after if isinstance(action, Export) else self.break_before
+        if reached is None or not isinstance(action, Export | Import):
+            return False
+        if action.relays is not None and reached >= action.relays:
+            return True
+        return (action.relays is None or reached in action.shared) and not self.is_waking
 
     @property
     def is_witness(self) -> bool:
