@@ -553,6 +553,19 @@ def test_so_does_one_that_wakes_to_the_flip():
     assert resume_both_and_count(scene) == [(0, 1), (1, 2)]
 
 
+@pytest.mark.xfail(reason="A `Resume` that waits announces its packets as its own routes'.", strict=True)
+def test_so_does_one_whose_routes_have_resumed_them_with_no_way_on():
+    scene, graph = with_a_packet_stuck_on_a(), through("c", 2)
+    graph.add("a", Resume(1, 0, 0), {0: ()})
+    second = graph.routes()
+    scene.prepare(second | {"a": replace(second["a"], waits=((0, 0),))})
+    scene.commit("a", "tenant", (1, 2))
+    scene.run()
+    scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 4)
+    assert not scene.nodes["b"].cells(COUNT.id).values
+
+
 def test_a_switch_that_tells_of_stuck_packets_only_after_their_routes_were_removed_is_heeded():
     scene, second = Scene(through("a", 1).routes()), through("c", 2).routes()
     scene.prepare(second)

@@ -114,3 +114,30 @@ def test_new_routes_do_not_pass_the_packets_that_wait_for_a_paused_rack():
     arrived = [id(packet) for packet in cluster.promises.arrivals if packet.to_port == 2]
     sent = [id(packet) for packet in cluster.promises.packets[first:] if id(packet) in arrived]
     assert [each for each in arrived if each in sent] == sent
+
+
+def meets_registers_in_order(cluster: Scenario, first: int) -> bool:
+    """Packets may be lost."""
+    numbers = {id(packet): number for number, packet in enumerate(cluster.promises.packets[first:])}
+    orders = (
+        [numbers[id(each)] for each in met if id(each) in numbers] for met in cluster.promises.met.values()
+    )
+    return all(order == sorted(order) for order in orders)
+
+
+def test_packets_that_wait_for_a_receipt_meet_no_later_register_once_a_backup_has_passed_them():
+    """Their owner has one link left. When that is cut it goes on alone, and lets them out."""
+    cluster = Scenario(small_clos(spines=4))
+    on_spines(cluster, "RS")
+    cluster.settle()
+    owner = cluster.leader.state.current("a").hosts[0][0]
+    cluster.wiring.kill(min(cluster.fabric.neighbours[owner]))
+    send(cluster, 2.6)
+    first = len(cluster.promises.packets)
+    send(cluster, 0.5)
+    cut_links(cluster, owner, cluster.fabric.neighbours[owner])
+    send(cluster, 1.8)
+    cluster.wiring.cut.clear()
+    send(cluster, 1.5)
+    idle(cluster, 6)
+    assert meets_registers_in_order(cluster, first)

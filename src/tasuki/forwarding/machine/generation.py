@@ -110,7 +110,7 @@ class Vertex:
     `run_s` was at its first turn since.
 
     For `overtaking.py`, `sent_to` has the packets that each link has taken or queues, and `received_from` the
-    neighbours that they came from.
+    neighbours that they came from. The first of its `gated_packets` may be `overtaken_at_gate`.
     Groups that are `flushing` wait to change their hop, and those `left_to_a_resume` send no more.
     It `was_resumed` once a later generation has taken some of its packets. See `dead_ends.py` too.
     """
@@ -140,6 +140,7 @@ class Vertex:
         "is_waking",
         "lacks_cells",
         "left_to_a_resume",
+        "overtaken_at_gate",
         "received_from",
         "registers",
         "runner",
@@ -167,7 +168,7 @@ class Vertex:
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
         self.gate: Gate | None = None
-        self.gated_packets = 0
+        self.gated_packets = self.overtaken_at_gate = 0
         self.holding = False
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()

@@ -188,6 +188,8 @@ class Overtaking:
 
     def _is_about_to_send(self, vertex: Vertex, group: int) -> bool:
         """Whether a group has a hop, and earlier packets that a `Flush` on that hop would not follow."""
+        if vertex.overtaken_at_gate and vertex.next_hop(group):
+            return True
         is_bypassing = group in vertex.flushing and not self._live_hop_in_use(vertex, group)
         return is_bypassing or (
             NoRoute(vertex, group) in self._traffic.buffer and bool(vertex.next_hop(group))

@@ -670,7 +670,8 @@ class Traffic:
         self._reroute(pieces, are_oldest=True)
 
     def drop_overtaken(self, place: NoRoute) -> None:
-        """Drops a group's buffered packets. Those that wait for a link are dropped if that dies."""
+        """Drops a group's buffered packets. Those at a link or a gate are dropped if they get stuck."""
+        place.vertex.overtaken_at_gate = place.vertex.gated_packets
         while place in self.buffer:
             self._count_out(place.vertex.tag, "switch_failure", self.buffer.take(place).packets)
         for outbox in self.waiting.values():
@@ -750,10 +751,14 @@ class Traffic:
             vertex = self.vertices[tag]
             vertex.gated_packets -= piece.packets
             self._note_held(vertex, -len(piece.records))
-            if not is_safe:
+            is_overtaken = vertex.overtaken_at_gate > 0 and group in vertex.ordered_groups
+            vertex.overtaken_at_gate = max(vertex.overtaken_at_gate - piece.packets, 0)
+            if not is_safe or (is_overtaken and not vertex.next_hop(group)):
                 self._count_out(tag, "switch_failure", piece.packets)
             elif (kept := self._without_excess(vertex, group, piece)).packets:
                 self._resend(vertex, group, [kept] if vertex.next_hop(group) else self._pieces(kept))
+                for outbox in self.waiting.values() if is_overtaken else ():
+                    outbox.note_overtaken(tag, group)
 
     def _without_excess(self, vertex: Vertex, group: int, piece: Batch) -> Batch:
         """Does what the datapath would have done, had the packets gone straight to their link."""
