@@ -10,6 +10,8 @@ its standby took over. That then [claims them too](bug-a-flip-wiped-what-a-stand
 
 The tester's script then still repeated counts, and a trace showed a second cause. Routes that are laid while a woken owner's links are held down may give it only one route to its standby.
 At its next pause it took the break for the standby's death, and opened its gate. It now waits 30 ticks for a `Claim`, as [a woken standby](bug-a-frozen-standby-once-repeated-counts.md) does for an `Ahead`.
+Once more the trace showed no standstill at all before the break, so a node now also notices one by a tick that is late (`tests/emulator/node/test_waking.py`).
+The script had repeated counts in 13 of 152 tries. It then repeated none in 236, of which 10 still reordered a flow at the register.
 
 | option | why it lost |
 |---|---|

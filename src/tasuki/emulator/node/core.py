@@ -7,6 +7,7 @@ whatever it came for, carries out what the machine then has to say, and lets the
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import sys
 import time
@@ -112,6 +113,7 @@ class Node:
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
+        self._tick_due_s = math.inf
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_export: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
@@ -182,6 +184,7 @@ class Node:
         is_outermost = not self._has_lock
         with self._locked():
             if is_outermost and not self._is_closed:
+                self._look_for_a_standstill()
                 self._take_upcalls()
             try:
                 yield
@@ -463,6 +466,12 @@ class Node:
         with self.exclusive():
             pass
 
+    def _look_for_a_standstill(self) -> None:
+        """The datapath tells of one too, but Python may wake first, and find that sessions have ended."""
+        if time.monotonic() > self._tick_due_s + self._fence_s / 2:
+            self._tick_due_s = math.inf
+            self._machine.note_standstill()
+
     def _take_upcalls(self) -> None:
         while upcalls := self._datapath.take_upcalls():
             for kind, subject, body in upcalls:
@@ -508,7 +517,7 @@ class Node:
         if self._machine.needs_turn and not self._next_turn:
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:
-            self._next_tick = self._loop.call_later(TICK_S, self._tick)
+            self._tick_later()
         if not self._next_retry and self._machine.needs_retry:
             self._next_retry = self._loop.call_later(RETRY_S, self._retry)
 
@@ -565,4 +574,10 @@ class Node:
             # While segments run it goes on ticking, which spares the wake-up that would start it again.
             is_busy = self._machine.needs_tick
             self._machine.tick()
-            self._next_tick = self._loop.call_later(TICK_S, self._tick) if is_busy else None
+            self._next_tick, self._tick_due_s = None, math.inf
+            if is_busy:
+                self._tick_later()
+
+    def _tick_later(self) -> None:
+        self._next_tick = self._loop.call_later(TICK_S, self._tick)
+        self._tick_due_s = time.monotonic() + TICK_S
