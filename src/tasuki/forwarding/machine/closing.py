@@ -400,12 +400,8 @@ class Closing:
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
-        if (
-            vertex.is_owner
-            and not vertex.generation.superseded
-            and (vertex.holding or not vertex.entry.sources)
-        ):
-            return  # Even if no packet can come, it has to confirm its cells, and to serve controllers.
+        if _is_needed_without_packets(vertex):
+            return
         if self._may_yet_send(vertex):
             self.behind_packets[vertex] = None
         else:
@@ -600,6 +596,17 @@ class Closing:
         if hop := vertex.hop_for_writes:
             tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
             self._traffic.send(hop.node, replace(writes, tag=tag))
+
+
+def _is_needed_without_packets(vertex: Vertex) -> bool:
+    """Whether this is an owner that has to confirm its cells, and to serve controllers.
+
+    One with a rank leaves that to the others. There may be hundreds, which would close one after another.
+    """
+    action = vertex.entry.action
+    if not (isinstance(action, Run) and vertex.is_owner) or action.rank or vertex.generation.superseded:
+        return False
+    return vertex.holding or not vertex.entry.sources
 
 
 def _delivers_before(first: Vertex, second: Vertex) -> bool:
