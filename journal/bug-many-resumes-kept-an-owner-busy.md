@@ -11,7 +11,11 @@ The entries also closed one after another, since each stayed open until its turn
 Now a ranked `Run` closes as soon as it has no packet and can get none, and leaves the cells to those with no rank. With 300 empty ranks of two passes, all is quiet
 after 12 hops and 0.4 s of processor time, where it took 612 and 28 s with the first change alone.
 
+With the two pauses at most 0.1 s apart, the tester's run had stalled for 18 s or more in 5 of 32 tries. With both changes it did in none of 156. In 8 of those the owner got over 400 entries,
+and no packet was more than 3.2 s late, the pause of 2.5 s included.
+
 **What is left.** The number of entries still grows with each such repair. To resume only places that can have packets was not tried: one that is missed reorders a flow at its register.
+The same tester once found such a program's register with no owner for 60 s. No state was kept, so it is not known whether this was the cause.
 
 **Test.** `tests/forwarding/test_many_resumes.py` and `test_many_ranks.py`. What is left has none.
 
