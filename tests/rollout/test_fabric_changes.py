@@ -419,3 +419,18 @@ def test_a_blocked_change_holds_up_no_restart_of_the_control_plane():
     assert not restarts.due(cluster.situation)
     cluster.change(machines.hear, "z", machines.Report(THIS_SOFTWARE, 0, outdated))
     cluster.until(lambda: not cluster.leader.state.machines["z"].has_turn, within_s=2)
+
+
+@pytest.mark.parametrize("is_upgrading", [False, True])
+def test_nor_does_a_switch_that_cannot_be_drained_for_its_new_model(is_upgrading):
+    def ordered() -> list[set[str]]:
+        return [{"store-0", "store-1"} & machines.orders(situation, name).keys() for name in "ab"]
+
+    situation = Refit(small_clos(racks=1, spines=1)).situation.draft()
+    known, switch = situation.state.machines, {"pod0-agg0": "old"}
+    known.clear()
+    known["a"] = Machine(THIS_SOFTWARE, 0, switch | {"store-0": "old"}, is_upgrading, has_turn=True)
+    known["b"] = Machine(THIS_SOFTWARE, 0, {"store-1": "old"}, is_upgrading)
+    assert ordered() == [set() if is_upgrading else {"store-0"}, set()]
+    known["a"] = replace(known["a"], outdated=switch)
+    assert ordered() == [set(), set() if is_upgrading else {"store-1"}]

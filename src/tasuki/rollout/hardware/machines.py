@@ -79,9 +79,21 @@ def orders(situation: Situation, name: str) -> dict[str, str]:
     if machine is None:
         return {}
     ordered = {node: each.boot for node, each in situation.state.nodes.restarting.items()}
-    if machine.has_turn and not _due_switches(situation, machine):
+    if name == _next_to_restart_control(situation):
         ordered |= _outdated_control(situation, machine)
     return ordered
+
+
+def _next_to_restart_control(situation: Situation) -> str | None:
+    """Only for a new version do the switches go first. A rotation must not wait for blocked drains."""
+    machines = situation.state.machines
+    name = next((name for name, machine in machines.items() if machine.has_turn), None)
+    if name is None or not _due_switches(situation, machines[name]):
+        return name
+    for other in (name, *sorted(machines)):
+        if _outdated_control(situation, machines[other]) and not machines[other].is_upgrading:
+            return other
+    return None
 
 
 def advance(situation: Situation) -> None:
