@@ -11,3 +11,6 @@ receipts](bug-slow-receipts-kept-stopping-an-owner.md). Three runs since lost no
 **Test.** None. It takes 1,200 switches on 32 cores.
 
 **Cost.** None.
+
+**Since.** Six runs at that rate have lost nothing. At 3 Mpps, two runs of three dropped 2.9 million as `hold_overflow`, beside over 40 million that were shed at the
+ingress. That is not traced either.
