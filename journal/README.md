@@ -111,26 +111,20 @@ file names of their day: *parking* a packet is now buffering it, and *tidying* i
 Each bug has a file: how it showed, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists all known issues.
 
 - [Another's rollout takes a register's only standby](bug-a-rollout-takes-the-only-standby.md)
-- [The role that returns second loses the backlog](bug-the-role-that-returns-second-loses-the-backlog.md)
-- [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
-- [A controller that misses the restore of a lost store freezes the leader](bug-a-restore-misses-a-silent-controller.md)
 - [A cut of only the leader's machine has lost packets](bug-a-cut-of-the-leaders-machine-lost-packets.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bug-a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
-- [A restore amid failures left one packet uncounted](bug-a-restore-left-a-packet-uncounted.md)
-- [The hand-over of a register takes route entries that nobody reserved](bug-hand-overs-take-unreserved-entries.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
 - [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)
 - [A write that a switch cannot apply pins its deployment to its hosts](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
-- [An edit gives a new row the buckets of its deleted namesake](bug-an-edit-gives-a-new-row-its-namesakes-buckets.md)
-- [An only orchestrator makes no edit while its temporary folder is full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
 - [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bug-demand-was-lost-at-full-size.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
+- [Flows are dropped beside a switch that still has their segment](bug-a-former-copy-is-not-used.md)
 - [Flows stop while a new standby is sent a large register](bug-flows-wait-for-a-new-standbys-cells.md)
 - [Flows wait for an owner that never got its cells](bug-flows-wait-for-an-owner-that-never-got-its-cells.md)
 - [Flows wait for an owner that only the leader can reach](bug-flows-wait-for-a-hidden-owner.md)
@@ -142,6 +136,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Packets that wait on a switch can meet a register after later ones](bug-stuck-packets-can-meet-a-register-late.md)
 - [Some programs that clone and recirculate are refused](bug-some-clones-of-later-passes-are-refused.md)
 - [Some splits turn jumbo frames away](bug-some-splits-turn-jumbo-frames-away.md)
+- [The hand-over of a register takes route entries that nobody reserved](bug-hand-overs-take-unreserved-entries.md)
 - [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
@@ -149,43 +144,33 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 
 Some of these name a part that is still open.
 
-- [A backup passed the packets that its failed hop had sent on](bug-a-backup-passed-packets-on-their-way.md)
-- [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
-- [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
-- [A controller that had stopped reading made another get packet-ins twice](bug-a-stalled-controller-made-another-get-packet-ins-twice.md)
-- [A gone primary's id was never given up](bug-a-gone-primarys-id-was-never-given-up.md)
-- [A leader that lost only the store's ports held requests](bug-a-leader-without-the-store-holds-requests.md)
-- [A drain's detour kept borrowed room for good](bug-a-drains-detour-kept-a-loan-for-good.md)
-- [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
 - [A P4Info that repeated an action filled the leader](bug-a-p4info-that-repeated-an-action-filled-the-leader.md)
 - [A P4Runtime call with the same key applied twice](bug-a-repeat-applied-twice.md)
-- [A packet-out header went unbounded into the state and to endpoints](bug-a-packet-out-header-went-unbounded-into-the-state.md)
-- [A pause at a drain's flip reordered a flow at its registers](bug-a-pause-in-a-flip-reordered-two-registers.md)
-- [A rack's second crash hid the packets that it had reported keeping](bug-a-second-crash-hid-a-racks-strays.md)
 - [A Read that nobody took kept its turn](bug-an-unread-read-kept-its-turn.md)
-- [A rack that restarted with no leader kept only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
-- [A rack's death dropped the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
-- [A register of no bits took no room](bug-a-register-of-no-bits-took-no-room.md)
-- [A planned stop saved registers while packets still ran on them](bug-a-stop-saved-registers-too-early.md)
-- [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A TCP segment came out of order during a change](bug-a-tcp-segment-came-out-of-order.md)
 - [A VERIFY_AND_SAVE that failed left the rollout paused](bug-a-failed-save-left-a-pause.md)
 - [A Write of 117 KB took gigabytes in the leader](bug-a-small-batch-filled-the-leader.md)
 - [A backlog of packet-ins crowded digests out](bug-a-backlog-of-packet-ins-crowded-digests-out.md)
 - [A backup beside an upgrade took the state folder, and could end the cluster](bug-a-backup-took-the-folder-in-an-upgrade.md)
 - [A backup cleared the mark of excess](bug-a-backup-cleared-the-mark-of-excess.md)
+- [A backup passed the packets that its failed hop had sent on](bug-a-backup-passed-packets-on-their-way.md)
+- [A backup that returned and left erased the awaited primary's id](bug-a-backup-that-leaves-erases-the-awaited-id.md)
 - [A backup's bid took the primary's rights away](bug-a-backup-took-the-primarys-rights.md)
 - [A batch of register writes was unbounded, and outlasted its token](bug-register-writes-outlasted-their-token.md)
 - [A batch that set a whole counter again and again hung the leader](bug-a-counter-write-hung-the-leader.md)
+- [A blocked change of the fabric held a rotation up](bug-a-blocked-change-held-a-rotation-up.md)
 - [A blocked drain hung when it was asked for again](bug-a-blocked-drain-hung-when-asked-again.md)
 - [A change of hop reordered a flow at its register](bug-a-change-of-hop-reordered-a-register.md)
 - [A change of model was accepted, and never ended](bug-a-change-of-model-never-ended.md)
+- [A change of the fabric went on although an added switch never ran](bug-a-change-went-on-without-its-added-nodes.md)
 - [A clone on a later pass was misparsed](bug-a-clone-on-a-later-pass-was-misparsed.md)
 - [A clone whose stash was lost was counted as its program's drop](bug-a-lost-clone-was-counted-as-the-programs-drop.md)
 - [A closed relay kept its stream](bug-a-closed-relay-kept-its-stream.md)
 - [A command made its write twice, and undid a later one](bug-a-late-repeat-made-a-write-twice.md)
 - [A control named `tasuki` counted nothing, and its tables were hidden](bug-a-control-named-tasuki-counted-nothing.md)
 - [A controller kept nodes that it could not reach](bug-a-controller-kept-nodes-that-it-could-not-reach.md)
+- [A controller that had stopped reading made another get packet-ins twice](bug-a-stalled-controller-made-another-get-packet-ins-twice.md)
+- [A controller that missed the restore of a lost store froze the leader](bug-a-restore-misses-a-silent-controller.md)
 - [A copied varbit had no split](bug-a-copied-varbit-had-no-split.md)
 - [A copy that a drain had just loaded could take traffic as bytecode](bug-a-drains-new-copy-runs-as-bytecode.md)
 - [A count was answered OK and not set](bug-a-count-was-not-set-beside-a-failed-insert.md)
@@ -201,6 +186,7 @@ Some of these name a part that is still open.
 - [A deployment's first write waited for another tenant's rollout](bug-a-first-write-waited-for-anothers-banks.md)
 - [A digest list mixed two versions' digests](bug-a-digest-list-mixed-two-versions.md)
 - [A direct meter's reset during a pause failed, and was applied](bug-a-meters-reset-in-a-pause-failed-and-applied.md)
+- [A drain dropped the packets that waited for a cut which had healed](bug-a-drain-dropped-packets-after-a-healing.md)
 - [A drain never ended if no packet could reach the register's new owner](bug-unreachable-owner-never-confirms.md)
 - [A drain never tried the split that would fit](bug-a-drain-never-tried-a-smaller-split.md)
 - [A drain of large registers dropped packets](bug-a-snapshot-of-registers-dropped-packets.md)
@@ -210,6 +196,7 @@ Some of these name a part that is still open.
 - [A drain took a switch that a starting change counted on](bug-a-drain-beside-a-starting-change.md)
 - [A drain with no fault changed a register, some time after a partition](bug-drain-changes-register.md)
 - [A drain with no leave to drop cut flows off for good](bug-a-drain-without-leave-kept-dropping.md)
+- [A drain's detour kept borrowed room for good](bug-a-drains-detour-kept-a-loan-for-good.md)
 - [A drain's dry run foretold wrongly](bug-a-drains-dry-run-foretold-wrongly.md)
 - [A drain's dry run ignored its links](bug-a-drains-dry-run-ignored-its-links.md)
 - [A drained link made a false proof](bug-a-drained-link-made-a-false-proof.md)
@@ -219,9 +206,12 @@ Some of these name a part that is still open.
 - [A flip that kept a silent owner wiped what its standby had run](bug-a-flip-wiped-what-a-standby-ran.md)
 - [A flipped bit spread to an etcd member that was long away, and the sound one was wiped](bug-flipped-bit-spreads-by-a-snapshot.md)
 - [A forbidden sender filled a tenant's socket](bug-a-forbidden-sender-filled-a-tenants-socket.md)
+- [A frame that ended inside a loop's first round left with wrong bits](bug-a-short-frame-lost-values-in-a-loop.md)
 - [A frame that grew too large got no ICMP, as its rack restarted or after it was buffered](bug-a-grown-frame-got-no-icmp-in-an-upgrade.md)
 - [A frozen machine woke, and its replaced owner ran a backlog on old cells](bug-a-woken-machine-runs-on-old-cells.md)
+- [A full machine took 11 s to find a cut, and called its counts fresh](bug-a-full-machine-found-cuts-late.md)
 - [A gNMI subscriber was never told of ports that an edit adds or removes](bug-a-subscriber-missed-new-ports.md)
+- [A gone primary's id was never given up](bug-a-gone-primarys-id-was-never-given-up.md)
 - [A healed cut was noticed late, and a lasting one could pass for a slow process](bug-a-healed-cut-was-noticed-late.md)
 - [A held version stopped the digests of the one that served](bug-a-held-version-stopped-digests.md)
 - [A held version was shown as if it served](bug-a-held-version-was-shown-as-live.md)
@@ -235,6 +225,7 @@ Some of these name a part that is still open.
 - [A late switch called copies excess](bug-a-late-switch-called-copies-excess.md)
 - [A late switch dropped what it caught up on](bug-a-late-switch-dropped-what-it-caught-up-on.md)
 - [A leader that could start no solver kept the lead](bug-a-leader-with-no-solvers-kept-the-lead.md)
+- [A leader that lost only the store's ports held requests](bug-a-leader-without-the-store-holds-requests.md)
 - [A leader that reached no controller kept the lead](bug-a-leader-with-no-controller-kept-the-lead.md)
 - [A leader that was cut off held requests for 16 s](bug-a-cut-off-leader-held-requests.md)
 - [A leader went on acknowledging into a deleted SQLite file](bug-a-deleted-sqlite-file-took-writes.md)
@@ -251,7 +242,9 @@ Some of these name a part that is still open.
 - [A member's write put a held version's rows into the serving one](bug-a-members-write-leaked-a-held-versions-rows.md)
 - [A meter that grew lacked its new cells](bug-a-resized-meter-lacked-its-cells.md)
 - [A meter with no rates could not be removed with keep_entries](bug-an-unused-meter-blocked-an-edit.md)
+- [A misspelt name deposed the leader](bug-a-misspelt-name-deposed-the-leader.md)
 - [A move ahead of a stalled edit held a drain for good](bug-a-move-ahead-of-an-edit-held-a-drain.md)
+- [A move of a store that was cut short kept the old cluster's machines](bug-an-interrupted-move-kept-the-old-machines.md)
 - [A move that raised an error held its drain for ever](bug-a-move-that-raised-held-a-drain.md)
 - [A moved varbit killed simple_switch](bug-a-moved-varbit-killed-simple-switch.md)
 - [A multicast group was answered OK and thrown away](bug-an-unused-group-was-thrown-away.md)
@@ -264,7 +257,9 @@ Some of these name a part that is still open.
 - [A new store that had counted further replaced the lost one's backup](bug-a-new-store-can-replace-a-backup.md)
 - [A newcomer took the primary's place when the leader changed](bug-two-primaries-across-a-leader-change.md)
 - [A packet that grew too large got no ICMP](bug-a-grown-packet-got-no-icmp.md)
+- [A packet-out header went unbounded into the state and to endpoints](bug-a-packet-out-header-went-unbounded-into-the-state.md)
 - [A parser's loop timed out once split](bug-a-parser-loop-timed-out-once-split.md)
+- [A pause at a drain's flip reordered a flow at its registers](bug-a-pause-in-a-flip-reordered-two-registers.md)
 - [A pause got a tenant past its quotas](bug-a-pause-escaped-the-quotas.md)
 - [A pause of a few seconds erased every cell](bug-pause-erases-registers.md)
 - [A pause of a switch that only forwarded erased a register in a flip](bug-broken-hand-over-erases-registers.md)
@@ -276,22 +271,29 @@ Some of these name a part that is still open.
 - [A planned stop did not count what a rack kept for a port that had yet to open](bug-stop-loses-strays.md)
 - [A planned stop did not miss a silent rack's counts](bug-a-stop-did-not-miss-a-silent-racks-counts.md)
 - [A planned stop or a restore forgot what served](bug-stop-forgets-what-served.md)
+- [A planned stop saved registers while packets still ran on them](bug-a-stop-saved-registers-too-early.md)
 - [A planned stop was skipped while the only orchestrator restarted](bug-a-stop-was-skipped-while-the-orchestrator-restarted.md)
 - [A planned stop went on asking with a token that a rotation had ended](bug-a-stop-asked-with-a-rotated-token.md)
+- [A planted `prometheus.yml` could have the token sent elsewhere](bug-a-planted-prometheus-file-got-the-token.md)
 - [A primary lost packet-ins when another role's stream ended](bug-packet-ins-were-lost-when-another-role-left.md)
 - [A primary's writes were denied at a change of leader](bug-a-primarys-write-was-denied-at-a-change-of-leader.md)
 - [A program's names swelled in the leader](bug-a-schema-swelled-in-the-leader.md)
 - [A rack dropped packets before it knew their port](bug-a-rack-dropped-packets-before-it-knew-their-port.md)
 - [A rack out of reach, and with no path, kept a drain undecided](bug-a-rack-with-no-path-kept-a-drain-undecided.md)
+- [A rack that restarted with no leader kept only 16 MB](bug-a-restarted-rack-keeps-only-16-mb.md)
 - [A rack that returned kept losses that were only feared](bug-a-returned-rack-kept-feared-losses.md)
+- [A rack's death dropped the queue on its leaf](bug-a-racks-death-drops-its-leafs-queue.md)
 - [A rack's last report could be lost in an upgrade](bug-a-racks-last-report-could-be-lost.md)
+- [A rack's second crash hid the packets that it had reported keeping](bug-a-second-crash-hid-a-racks-strays.md)
 - [A receipt stored every rejection of its batch](bug-receipts-stored-every-rejection.md)
 - [A refusal left others moved](bug-a-refusal-left-others-moved.md)
 - [A register could not be read while no packet could reach it](bug-a-register-with-no-flows-had-no-owner.md)
+- [A register of no bits took no room](bug-a-register-of-no-bits-took-no-room.md)
 - [A register that was only declared was read as 0](bug-an-unused-register-was-read-as-0.md)
 - [A rehearsal proved nothing about the planner](bug-a-rehearsal-proved-nothing.md)
 - [A rejected batch made every later leader hold writes of cells for 35 s](bug-a-rejected-batch-stalled-every-later-leader.md)
 - [A relay held too much, and could stop a controller that only sends](bug-a-relay-held-too-many-packets.md)
+- [A relay that was cut off lost its primary's place](bug-a-cut-off-relay-lost-its-primarys-place.md)
 - [A release that was stuck was split again only once](bug-a-stuck-release-was-split-again-only-once.md)
 - [A removed port stayed up over gNMI](bug-a-removed-port-stayed-up.md)
 - [A repair took the route entries of the next generation](bug-a-repair-took-the-next-generations-entries.md)
@@ -311,12 +313,15 @@ Some of these name a part that is still open.
 - [A restarted rack forgot its ports and their senders](bug-a-restarted-rack-forgot-its-ports-and-senders.md)
 - [A restarted rack's backlog was all excess](bug-a-restarted-racks-backlog-was-all-excess.md)
 - [A restore amid a drain left copies unloaded for good](bug-a-restore-amid-a-drain-left-copies-unloaded.md)
+- [A restore amid failures left one packet uncounted](bug-a-restore-left-a-packet-uncounted.md)
 - [A restore ended a change of model early](bug-a-restore-ended-a-change-of-model.md)
 - [A restore gave away the room of a way round a dead switch](bug-a-restore-overloads-a-second-detour.md)
 - [A restore granted a drain that a deployment's last copy had blocked](bug-restore-granted-a-blocked-drain.md)
 - [A restore ignored a change of the fabric](bug-restore-during-a-fabric-change.md)
 - [A restore lost packets uncounted, and brought back old cells](bug-a-restore-hid-drops-and-brought-old-cells.md)
+- [A restore lowered a program's counters, and did not say so](bug-a-restore-lowered-counters-unreported.md)
 - [A restore that was cut short left no leader](bug-interrupted-restore.md)
+- [A restore trusted an older store over its backup](bug-a-restore-trusted-an-older-store.md)
 - [A resubmitted frame was changed](bug-a-resubmitted-frame-was-changed.md)
 - [A resume beside an edit erased a register](bug-a-resume-beside-an-edit-erased-a-register.md)
 - [A row that named a held version's member was confirmed, and packets did not meet it](bug-a-held-member-did-not-fit-the-serving-version.md)
@@ -344,6 +349,7 @@ Some of these name a part that is still open.
 - [A standby that stood in for a frozen owner lacked its latest writes](bug-a-frozen-owner-kept-its-latest-writes.md)
 - [A standby that took over just as new routes were laid lost its writes](bug-a-standby-took-over-beside-a-flip.md)
 - [A standby that woke from a freeze repeated its owner's counts](bug-a-frozen-standby-once-repeated-counts.md)
+- [A start just after a kill met its predecessor's etcd](bug-a-start-met-its-own-etcd.md)
 - [A step of the schedule lacked some detours](bug-a-step-lacked-some-detours.md)
 - [A stop and start ran a flow's packets out of order](bug-a-stop-reordered-what-was-in-a-ports-socket.md)
 - [A stop gave away the room of a detour, and the start overloaded a link](bug-stop-gave-away-a-detours-room.md)
@@ -396,6 +402,7 @@ Some of these name a part that is still open.
 - [After a lost store was restored, more packets were delivered than had entered](bug-a-restore-showed-more-delivered-than-entered.md)
 - [After a lost store, the restored cluster stayed frozen](bug-a-restored-cluster-stayed-frozen.md)
 - [After a restore into a lost store, a replaced machine kept the first fabric](bug-restore-forgot-the-changed-fabric.md)
+- [After a restore with a switch powered off, the leader was never ready](bug-a-restored-leader-was-never-ready.md)
 - [After a stop and a start, a standby's older cells beat the saved ones](bug-stale-standby-beats-saved-cells.md)
 - [After an undo, `apply` sent nothing though the entries were not the file's](bug-apply-sent-nothing-after-an-undo.md)
 - [After an upgrade, a sweep wiped the direct counts of live rows](bug-a-sweep-wiped-an-old-builds-counts.md)
@@ -430,6 +437,7 @@ Some of these name a part that is still open.
 - [An old split outlived its mending](bug-an-old-split-outlived-its-mending.md)
 - [An old word of stuck packets held a port back for 2 s](bug-an-old-word-of-stuck-packets-held-a-port.md)
 - [An old word of stuck packets held flows up after a healing](bug-an-old-word-of-stuck-packets-held-flows-up.md)
+- [An only orchestrator made no edit while its temporary folder was full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
 - [An owner let out packets before it noticed a cut, and their writes were lost](bug-an-owner-ran-on-before-it-noticed-a-cut.md)
 - [An owner that woke into a flip let out packets whose writes were lost](bug-a-woken-owner-let-overtaken-packets-out.md)
 - [An undo after a change of leader sent old digests again](bug-an-undo-after-a-change-of-leader-sent-old-digests.md)
@@ -462,6 +470,7 @@ Some of these name a part that is still open.
 - [Demand was shed while another tenant's excess ran](bug-demand-was-shed-for-anothers-excess.md)
 - [Detours were neither rehearsed with route entries nor charged for them](bug-detours-lacked-route-entries.md)
 - [Digests and reads told of writes that were then lost, and a write that failed stood](bug-digests-told-of-writes-that-were-lost.md)
+- [Digests are lost if the leader dies in an edit (partly open)](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [Digests that were being gathered were lost at any bid](bug-gathered-digests-were-lost-at-a-bid.md)
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Digests were lost while a new leader was not yet ready to fetch them](bug-digests-aged-while-no-leader-fetched-them.md)
@@ -486,15 +495,16 @@ Some of these name a part that is still open.
 - [Many unused registers hung every leader](bug-many-unused-registers-hung-every-leader.md)
 - [Narrowing a tenant's VNIs opened its ports to strangers](bug-senders-followed-the-range.md)
 - [New routes came faster than old ones closed](bug-routes-came-faster-than-they-closed.md)
+- [Not a bug: an edit gives a new row the buckets of its deleted namesake](bug-an-edit-gives-a-new-row-its-namesakes-buckets.md)
 - [Nothing restarted an orchestrator that hung](bug-a-hung-orchestrator-stayed-hung.md)
 - [Old counts were shown as fresh](bug-old-counts-are-shown-as-fresh.md)
 - [Old deletes removed a new version's own rows](bug-old-deletes-removed-new-rows.md)
 - [On a fabric of two models, one ternary table and one counter were refused](bug-a-model-without-tcam-got-a-ternary-table.md)
 - [On full cores, a backlog fed itself](bug-a-backlog-fed-itself-on-full-cores.md)
 - [On one machine, a rotation left etcd's key as it was](bug-rotation-kept-etcds-key.md)
+- [On one machine, the restore of a lost store brought the first fabric back](bug-a-restore-brought-the-first-fabric-back.md)
 - [On several machines, a meter limited nothing if its program read the timestamp](bug-a-meter-met-several-clocks.md)
 - [On several machines, the store of a stopped cluster could not be reached](bug-stopped-store-on-several-machines.md)
-- [One graph deposed the leader](bug-one-graph-deposed-the-leader.md)
 - [One Read showed half of an atomic Write](bug-a-read-showed-half-an-atomic-write.md)
 - [One SIGTERM just after `tasuki upgrade` skipped the planned stop](bug-signal-after-upgrade.md)
 - [One bad update in a large batch hung the leader](bug-one-bad-update-hung-the-leader.md)
@@ -502,8 +512,10 @@ Some of these name a part that is still open.
 - [One crash refilled a meter that had no standby](bug-a-crash-refilled-a-meter-with-no-standby.md)
 - [One damaged etcd disk of three kept the cluster from starting](bug-damaged-etcd-disk.md)
 - [One dead spine stopped a rack's traffic to itself](bug-a-dead-spine-stopped-a-racks-own-traffic.md)
+- [One deployment that lagged its backup made a restore forget every other's counts](bug-a-restore-forgot-the-others-counts.md)
 - [One deployment's flood took all of a node's buffer](bug-one-flood-took-all-of-a-buffer.md)
 - [One flipped bit on one of etcd's disks lost acknowledged versions, or stopped the cluster](bug-flipped-bit-on-one-etcd-disk.md)
+- [One graph deposed the leader](bug-one-graph-deposed-the-leader.md)
 - [One packet killed a shared switch](bug-one-packet-killed-a-shared-switch.md)
 - [One stalled switch made its endpoint kill itself](bug-an-endpoint-killed-itself.md)
 - [One tenant could fill etcd for good](bug-tenant-fills-the-store.md)
@@ -556,12 +568,14 @@ Some of these name a part that is still open.
 - [The rates of rows that were not taken filled a direct meter](bug-rates-of-untaken-rows-filled-a-meter.md)
 - [The register writes of excess starved a link](bug-register-writes-of-excess-starved-a-link.md)
 - [The rest of a repeated P4Runtime call went to a later deployment of the same name](bug-the-rest-of-a-repeat-went-to-a-successor.md)
+- [The role that returns second loses the backlog (partly open)](bug-the-role-that-returns-second-loses-the-backlog.md)
 - [The status showed an MTU that did not pass](bug-the-status-showed-an-mtu-that-did-not-pass.md)
 - [Through `tasuki connect`, a large batch with one error got no answer](bug-a-relay-dropped-a-large-status.md)
 - [Traffic within its demand was shed for a queue that was draining](bug-a-stalls-backlog-was-shed.md)
 - [Two Writes left a state that neither order gives](bug-two-writes-left-a-mixed-state.md)
 - [Two Writes still left a mixed state if the leader died](bug-two-writes-mixed-at-a-change-of-leader.md)
 - [Two banks and a write passed a table's size](bug-two-banks-passed-a-tables-size.md)
+- [Two signals at once skipped the planned stop, and `tasuki up` exited with 0](bug-two-signals-skipped-the-stop.md)
 - [Two spare copies waited for each other's switch](bug-two-spares-waited-for-each-other.md)
 - [Two tests failed now and then, since they began too early](bug-two-tests-began-too-early.md)
 - [Two writes of cells alone mixed at a change of leader](bug-writes-of-cells-alone-mixed.md)
@@ -581,6 +595,7 @@ Some of these name a part that is still open.
 - [With no secret, HTTP/2 frames killed a node or silenced the leader](bug-http2-frames-stopped-the-loop.md)
 - [With no token, pipelined requests filled an orchestrator](bug-pipelined-requests-filled-the-leader.md)
 - [Workers saw no switch as down](bug-workers-saw-no-switch-as-down.md)
+- [Writes of empty replicas deposed the leader](bug-writes-of-empty-replicas-deposed-the-leader.md)
 - [`VERIFY_AND_COMMIT` wiped what its own version had counted](bug-a-commit-wiped-its-own-counts.md)
 - [`VERIFY_AND_SAVE` and `COMMIT` kept registers and counters](bug-a-saved-config-kept-the-old-state.md)
 - [`apply --force` did not heal a damaged split or bank](bug-apply-does-not-heal.md)
@@ -594,4 +609,3 @@ Some of these name a part that is still open.
 - [`trace` called a delivered multicast dropped](bug-trace-of-a-multicast.md)
 - [`trace` called a packet red that was green](bug-trace-clock.md)
 - [Keep_entries changed which of two equal rows wins](bug-kept-rows-changed-their-order.md)
-- [Writes of empty replicas deposed the leader](bug-writes-of-empty-replicas-deposed-the-leader.md)

@@ -16,3 +16,6 @@ path when it was sent, unless it was on its way as the cut came.
 would go on giving packets to the old version, through that switch. To call the new version live would be false in that case, so it cannot be done in either.
 
 **Found by.** A review of the fixes for failures.
+
+**Since.** Seeds 4200220 and 4200383 of the simulator's `--paths` each lose a few half-processed packets that had a path, with no leader and several nodes out.
+They are not traced, and are expected to fail in `tests/simulator/test_open_seeds.py`.
