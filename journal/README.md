@@ -123,6 +123,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [An undo to a version that 0.3.0 replaced can keep the present entries](bug-an-undo-past-an-upgrade-keeps-the-present-entries.md)
 - [Both holders of a register can run in a partition](bug-a-cut-off-standby-lacks-writes.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bug-demand-was-lost-at-full-size.md)
+- [Digests are lost if the leader dies in an edit](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [Failures that still cost packets or an edit](bug-failures-that-still-cost-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bug-a-former-copy-is-not-used.md)
 - [Flows stop while a new standby is sent a large register](bug-flows-wait-for-a-new-standbys-cells.md)
@@ -138,6 +139,7 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [Some splits turn jumbo frames away](bug-some-splits-turn-jumbo-frames-away.md)
 - [The hand-over of a register takes route entries that nobody reserved](bug-hand-overs-take-unreserved-entries.md)
 - [The healing of a cut still costs packets and time](bug-real-cuts-still-cost-packets-and-time.md)
+- [The role that returns second loses the backlog](bug-the-role-that-returns-second-loses-the-backlog.md)
 - [Some refusals are needless](bug-some-refusals-are-needless.md)
 
 ## Bugs that are mended

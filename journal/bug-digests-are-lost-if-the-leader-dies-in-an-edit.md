@@ -1,4 +1,4 @@
-# Digests are lost if the leader dies in an edit (partly open)
+# Open: digests are lost if the leader dies in an edit
 
 **Seen.** Found by a tester of the controllers' interfaces. About a second of digests never came, where the new leader had flipped before
 the controller's stream was back. The promise check saw the same of a detour in a change of the fabric.

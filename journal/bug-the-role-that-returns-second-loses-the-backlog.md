@@ -1,4 +1,4 @@
-# The role that returns second loses the backlog (partly open)
+# Open: the role that returns second loses the backlog
 
 **Seen.** Found by a review of the fix that lends packet-ins again, and older than that. Two roles each had their own relay. After a pause of the leader, one primary lost all 3,800 packet-ins of the absence, uncounted, in 3 of 5 pauses.
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -12,6 +13,7 @@ from tasuki.errors import DeposedError
 from tasuki.store import Timing, campaign, election, open_store
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.wire.directory import Address
+from tests.control.domain.rig import Leader, Rig
 from tests.support.waiting import PATIENCE_S, until
 
 QUICK = Timing(heartbeat_s=0.02, silence_s=0.1, give_up_s=3600)
@@ -104,6 +106,27 @@ async def test_one_that_has_lost_only_the_store_holds_no_request_once_another_le
             await until(lambda: lost.done() or len(looks) > 10)
         await successor.resign()
     assert not lost.cancel()
+
+
+async def test_it_learns_of_that_other_from_the_controllers(store, term, monkeypatch):
+    """The controllers and the fleet are real, and so is the way from there to the term."""
+    monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
+    monkeypatch.setattr(orchestrator, "REPORTS_DUE_S", 3600)
+    monkeypatch.setattr(orchestrator, "is_out_of_reach", looks := AsyncMock(return_value=False))
+    monkeypatch.setattr(orchestrator, "_ask_for_relief_while_of_no_use", AsyncMock())
+    monkeypatch.setattr(orchestrator, "Leader", made := Mock(return_value=Mock(run=AsyncMock())))
+    server, lost = Mock(settings=with_another_at(("127.0.0.1", 9))), asyncio.create_task(term.lost())
+    with Rig() as rig:
+        async with Leader(rig.directory, term.epoch) as old:
+            await old.settled()
+            made.return_value.configure_mock(fleet=old.fleet, informed=asyncio.Event())
+            async with running(orchestrator._lead(server, term, Mock(), ())):
+                await until(lambda: made.called)
+                store.is_connected.clear()
+                await until(lambda: looks.call_count > 2)
+                assert not lost.done()
+                async with Leader(rig.directory, term.epoch + 1):
+                    await until(lost.done)
 
 
 @pytest.mark.xfail(reason="It bids only after the whole silence.", raises=AssertionError, strict=True)

@@ -57,6 +57,13 @@ def test_another_programs_p4info_is_rejected(old, new, complaint):
         pipeline(P4INFO_TEXT.replace(old, new))
 
 
+def test_so_is_one_that_gives_an_action_more_parameters_than_it_has():
+    info = p4i.P4Info.FromString(P4INFO.SerializeToString())
+    next(each for each in info.actions if each.preamble.name == "ingress.drop").params.add(id=1, bitwidth=8)
+    with pytest.raises(InputError, match="has 0 parameters"):
+        pipeline(json_format.MessageToJson(info))
+
+
 def test_metadata_is_a_header_whose_fields_need_not_be_whole_bytes():
     header = ControllerHeader({1: 9, 2: 3, 3: 12})
     metadata = [{"metadata_id": 3, "value": b"\x0a\xbc"}, {"metadata_id": 1, "value": b"\x01\x01"}]

@@ -2,9 +2,11 @@
 
 import asyncio
 from contextlib import closing
+from types import SimpleNamespace
 
+from tasuki.emulator.node import cpu_ports
 from tasuki.emulator.node.cpu_ports import CpuPorts
-from tasuki.forwarding.cpu_port import LONGEST_LOAN_S, UNREAD, Origin, PacketsIn
+from tasuki.forwarding.cpu_port import LONGEST_ABSENCE_S, LONGEST_LOAN_S, UNREAD, Origin, PacketsIn
 from tasuki.forwarding.packets import record
 
 
@@ -43,6 +45,18 @@ async def test_what_a_dead_leader_had_fetched_is_counted_and_a_renewed_loan_is_n
             ports._expire()
             ports.settle({"renewed": None})
         assert counted == [("app", UNREAD, 3)]
+
+
+async def test_so_it_is_if_no_leader_comes_to_say_that_nobody_reads(monkeypatch):
+    counted, now_s = [], 0.0
+    monkeypatch.setattr(cpu_ports, "time", SimpleNamespace(monotonic=lambda: now_s))
+    with closing(CpuPorts(lambda *drop: counted.append(drop))) as ports:
+        await lent(ports, "forgotten", 3)
+        while now_s < LONGEST_ABSENCE_S:
+            now_s += cpu_ports._EXPIRE_EVERY_S
+            ports.close()
+            ports._expire()
+        assert (counted, ports.lend_again("app", ())) == ([("app", UNREAD, 3)], None)
 
 
 async def test_it_is_lent_again_instead_for_as_long_as_a_controller_may_return():
