@@ -11,3 +11,6 @@ Such cells are stored, but their keepers stay, and the register is named as unsa
 **Test.** `tests/rollout/test_stop_behind_a_queue.py`.
 
 **Cost.** A stop takes as long as the deepest queue.
+
+**Since.** A tester of this fix found that only delivered packets, and the program's own drops, counted as progress. Now every drop on a switch does:
+`test_it_waits_too_if_the_packets_are_dropped_once_they_have_run`. [One case is left](bug-a-stop-gives-up-on-a-queue-for-a-failed-rack.md).

@@ -1,5 +1,7 @@
 """A stop saves a register only once the last packet has run on it, however deep a queue that waits in."""
 
+import pytest
+
 from tasuki.rollout import reconciler
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import REGISTER, expect_counting_to_go_on, losses
@@ -52,3 +54,19 @@ def test_a_register_is_not_called_saved_while_a_queue_stands_before_it():
     del machine.take
     assert not stop(cluster)
     expect_all_to_outlast_a_restart(cluster)
+
+
+def test_it_waits_too_if_the_packets_are_dropped_once_they_have_run():
+    cluster = with_a_queue_before_the_owner()
+    port = cluster.build("a", "X").chain.service.ports[0]
+    for _ in range(PACKETS):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 9))
+        idle(cluster, cluster.tick_s)
+    assert not stop(cluster)
+
+
+@pytest.mark.xfail(reason="No count shows that they move.", raises=AssertionError, strict=True)
+def test_and_if_they_are_buffered_for_a_rack_that_has_failed():
+    cluster = with_a_queue_before_the_owner()
+    cluster.fail_node(cluster.build("a", "X").chain.service.ports[1].endpoint, "kill", 1000)
+    assert f"the register {REGISTER} on m" not in stop(cluster)

@@ -15,7 +15,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain
 
-from tasuki.forwarding import Phase
+from tasuki.forwarding import NO_DEPLOYMENT, Phase
 from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout import accounts, custody, generations, losses
 from tasuki.rollout.counters import counting_copies
@@ -238,11 +238,15 @@ def _count_unclosed(situation: Situation) -> int:
 
 
 def _count_out(situation: Situation) -> int:
-    """Count the packets that have been through their programs. One that comes after the stop never is."""
-    by_deployment = (
-        each for report in situation.observed.reports.values() for each in report.counts.values()
-    )
-    return sum(counts.get("delivered", 0) + counts.get("program", 0) for counts in by_deployment)
+    """Count the packets that have ended inside the routes. One that comes after the stop never does."""
+    out = 0
+    for node, report in situation.observed.reports.items():
+        for deployment, counts in report.counts.items():
+            if node in situation.fabric.switches and deployment != NO_DEPLOYMENT:
+                out += sum(counts.values())
+            else:
+                out += counts.get("delivered", 0) + counts.get("program", 0)
+    return out
 
 
 def _save_counts(given: Situation) -> State:
