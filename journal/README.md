@@ -116,7 +116,10 @@ Each bug has a file: how it showed, its cause, the fix, the test and the cost. T
 - [A rack that crashes sends no ICMP for the frames that it had let in](bug-a-crashed-rack-sends-no-icmp.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bug-a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [A spare copy never loads on tight links](bug-a-spare-copy-never-loads-on-tight-links.md)
+- [A stop gives up on a moving queue whose rack has failed](bug-a-stop-gives-up-on-a-queue-for-a-failed-rack.md)
+- [A stop that begins in an owner's pause leaves packets behind](bug-a-stop-leaves-buffered-packets-behind.md)
 - [A stopped cluster's API port is free for a stranger](bug-a-stopped-clusters-port-is-free.md)
+- [A stream that loses its term and its connection at once logs a traceback](bug-a-stream-that-ends-twice-logs-a-traceback.md)
 - [A successor leads later than is promised](bug-a-successor-leads-later-than-promised.md)
 - [A write that a switch cannot apply pins its deployment to its hosts](bug-a-failing-write-pins-its-deployment.md)
 - [After a lost store, the packets that a restore loses are not counted](bug-a-lost-store-hides-what-a-restore-loses.md)
@@ -440,6 +443,7 @@ Some of these name a part that is still open.
 - [An old word of stuck packets held a port back for 2 s](bug-an-old-word-of-stuck-packets-held-a-port.md)
 - [An old word of stuck packets held flows up after a healing](bug-an-old-word-of-stuck-packets-held-flows-up.md)
 - [An only orchestrator made no edit while its temporary folder was full](bug-an-only-orchestrator-needs-a-temporary-folder.md)
+- [An owner and a standby that woke together both ran](bug-two-woken-holders-both-ran.md)
 - [An owner let out packets before it noticed a cut, and their writes were lost](bug-an-owner-ran-on-before-it-noticed-a-cut.md)
 - [An owner that woke into a flip let out packets whose writes were lost](bug-a-woken-owner-let-overtaken-packets-out.md)
 - [An undo after a change of leader sent old digests again](bug-an-undo-after-a-change-of-leader-sent-old-digests.md)
@@ -472,7 +476,6 @@ Some of these name a part that is still open.
 - [Demand was shed while another tenant's excess ran](bug-demand-was-shed-for-anothers-excess.md)
 - [Detours were neither rehearsed with route entries nor charged for them](bug-detours-lacked-route-entries.md)
 - [Digests and reads told of writes that were then lost, and a write that failed stood](bug-digests-told-of-writes-that-were-lost.md)
-- [Digests are lost if the leader dies in an edit (partly open)](bug-digests-are-lost-if-the-leader-dies-in-an-edit.md)
 - [Digests that were being gathered were lost at any bid](bug-gathered-digests-were-lost-at-a-bid.md)
 - [Digests that were gathered for over 3 s were lost with their leader](bug-long-gathered-digests-died-with-the-leader.md)
 - [Digests were lost while a new leader was not yet ready to fetch them](bug-digests-aged-while-no-leader-fetched-them.md)
@@ -570,7 +573,6 @@ Some of these name a part that is still open.
 - [The rates of rows that were not taken filled a direct meter](bug-rates-of-untaken-rows-filled-a-meter.md)
 - [The register writes of excess starved a link](bug-register-writes-of-excess-starved-a-link.md)
 - [The rest of a repeated P4Runtime call went to a later deployment of the same name](bug-the-rest-of-a-repeat-went-to-a-successor.md)
-- [The role that returns second loses the backlog (partly open)](bug-the-role-that-returns-second-loses-the-backlog.md)
 - [The status showed an MTU that did not pass](bug-the-status-showed-an-mtu-that-did-not-pass.md)
 - [Through `tasuki connect`, a large batch with one error got no answer](bug-a-relay-dropped-a-large-status.md)
 - [Traffic within its demand was shed for a queue that was draining](bug-a-stalls-backlog-was-shed.md)

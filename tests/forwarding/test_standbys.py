@@ -404,6 +404,28 @@ def test_so_does_an_owner_wait_to_hear_whether_its_standby_did(standby, seed):
     assert scene.counts_are_exact()
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("has_other_woken", [False, True])
+def test_so_it_does_if_both_have_stood_still_and_it_hears_first_of_the_others_silence(has_other_woken, seed):
+    scene = Scene(stateful(1, "b", between="a"), seed)
+    send(scene, 10)
+    send_unheard(scene, 10, "ba", "bc")
+    scene.paused.update("bd")
+    for holder in "bd":
+        scene.nodes[holder].note_standstill()
+        fence(scene, holder)
+    wake(scene, "b")
+    assert len(scene.delivered) == 10
+    if has_other_woken:
+        wake(scene, "d")
+    for _ in range(WAKING_TICKS):
+        scene.tick_all()
+    send(scene, 10)
+    scene.tick_all()
+    assert len(scene.delivered) == 30
+    assert scene.counts_are_exact()
+
+
 def test_a_standby_that_has_stood_still_stands_in_for_a_dead_owner_after_that_wait():
     scene = Scene(stateful(1, "b", between="c"))
     send(scene, 10)

@@ -70,3 +70,17 @@ def test_and_if_they_are_buffered_for_a_rack_that_has_failed():
     cluster = with_a_queue_before_the_owner()
     cluster.fail_node(cluster.build("a", "X").chain.service.ports[1].endpoint, "kill", 1000)
     assert f"the register {REGISTER} on m" not in stop(cluster)
+
+
+@pytest.mark.xfail(reason="A stop's routes resume no packets.", raises=AssertionError, strict=True)
+def test_a_stop_that_begins_in_an_owners_pause_lets_the_buffered_packets_arrive():
+    cluster = Scenario(fabric("wh9 hm9 me9", "m", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "X", copies=1)
+    idle(cluster, 1)
+    cluster.fail_node("m", "pause", 4)
+    idle(cluster, 1.2)
+    sent = send_across(cluster, 5)
+    idle(cluster, 0.05)
+    unsaved = stop(cluster)
+    idle(cluster, 2)
+    assert unsaved or all(packet.delivered for packet in sent)

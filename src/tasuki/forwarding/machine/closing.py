@@ -222,13 +222,12 @@ class Closing:
                 self.receipts.doubt(gate)
 
     def doubt_breaks(self, generation: Generation) -> None:
-        """Keeps a holder from taking its own silence for the other's, where a break's place says nothing."""
+        """Keeps a holder from taking its own silence for the other's, or the other's for its death."""
         for vertex in generation.vertices:
             action = vertex.entry.action
             if not isinstance(action, Export | Import) or action.hand_over:
                 continue
-            is_whole = vertex.break_before is None and vertex.break_after is None
-            if is_whole and (action.relays is None or action.shared):
+            if vertex.break_before is None and vertex.break_after is None:
                 vertex.is_waking, self.waking_ticks[vertex] = True, WAKING_TICKS
 
     def review_gate(self, gate: Gate) -> None:

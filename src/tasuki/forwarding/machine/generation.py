@@ -227,11 +227,9 @@ class Vertex:
         """
         action = self.entry.action
         reached = self.break_after if isinstance(action, Export) else self.break_before
-        if reached is None or not isinstance(action, Export | Import):
+        if reached is None or not isinstance(action, Export | Import) or self.is_waking:
             return False
-        if action.relays is not None and reached >= action.relays:
-            return True
-        return (action.relays is None or reached in action.shared) and not self.is_waking
+        return action.relays is None or reached >= action.relays or reached in action.shared
 
     @property
     def is_witness(self) -> bool:
