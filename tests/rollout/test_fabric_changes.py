@@ -433,4 +433,11 @@ def test_nor_does_a_switch_that_cannot_be_drained_for_its_new_model(is_upgrading
     known["b"] = Machine(THIS_SOFTWARE, 0, {"store-1": "old"}, is_upgrading)
     assert ordered() == [set() if is_upgrading else {"store-0"}, set()]
     known["a"] = replace(known["a"], outdated=switch)
+    machines.advance(situation)
     assert ordered() == [set(), set() if is_upgrading else {"store-1"}]
+    known["a"] = replace(known["a"], outdated=switch | {"store-0": "old"})  # The rotation's next step.
+    machines.advance(situation)
+    assert ordered() == [set(), set() if is_upgrading else {"store-1"}]
+    known["b"] = replace(known["b"], outdated={})
+    machines.advance(situation)
+    assert ordered() == [set() if is_upgrading else {"store-0"}, set()]

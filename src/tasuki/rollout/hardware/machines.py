@@ -87,19 +87,33 @@ def orders(situation: Situation, name: str) -> dict[str, str]:
 def _next_to_restart_control(situation: Situation) -> str | None:
     """Only for a new version do the switches go first. A rotation must not wait for blocked drains."""
     machines = situation.state.machines
+    if borrower := next((name for name, machine in machines.items() if machine.has_borrowed_turn), None):
+        return borrower
     name = next((name for name, machine in machines.items() if machine.has_turn), None)
-    if name is None or not _due_switches(situation, machines[name]):
-        return name
-    for other in (name, *sorted(machines)):
-        if _outdated_control(situation, machines[other]) and not machines[other].is_upgrading:
-            return other
-    return None
+    return None if name and machines[name].is_upgrading and _due_switches(situation, machines[name]) else name
+
+
+def _lend_turn(situation: Situation) -> None:
+    """Let one other machine at a time restart its control plane, while only switches are left in a turn."""
+    machines = situation.state.machines
+    for name, machine in list(machines.items()):
+        if machine.has_borrowed_turn:
+            if machine.is_upgrading or not _outdated_control(situation, machine):
+                machines[name] = replace(machine, has_borrowed_turn=False)
+            return
+    holder = next((machine for machine in machines.values() if machine.has_turn), None)
+    if holder and _due_switches(situation, holder) and not _outdated_control(situation, holder):
+        for name, machine in sorted(machines.items()):
+            if _outdated_control(situation, machine) and not machine.is_upgrading:
+                machines[name] = replace(machine, has_borrowed_turn=True)
+                return
 
 
 def advance(situation: Situation) -> None:
     """Pass the turn on, and order the restarts that have become safe."""
     state = situation.state
     restarts.follow_hard_cases(situation)
+    _lend_turn(situation)
     name = next((name for name, machine in state.machines.items() if machine.has_turn), None)
     if name is None:
         _give_turn(situation)

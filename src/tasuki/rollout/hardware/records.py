@@ -106,6 +106,8 @@ class Machine:
     has_turn: bool = False
     changed_s: float = 0.0
     secrets: tuple[str, ...] = ()
+    has_borrowed_turn: bool = False
+    """It restarts its control plane, while the machine that has the turn waits for its switches."""
 
 
 def pack(fabric: Fabric) -> bytes:
