@@ -66,3 +66,58 @@ not been run since 143.
 A lie that takes faults out of a record makes other breaches too, and the doctor took any of them for a find. The new lies, and the older ones about
 registers, now say what their breach must mention. On run 142, all were found but one. That one delays the 15 s before the first switch fails, and
 was found in runs 138 and 140. Why it was not in run 142, which began with two losses of power, was not traced.
+
+## Runs of b8feb91b to b8e55513
+
+These were on `examples` with 43 nodes. Each was made once, on five cores of a shared machine with 32, whose load was 60 to 170. The five were
+nearly full in the runs of b8feb91b, and full in those of 1ea91db3. Shorter runs of e8a03a55 and b8e55513 follow the table. What those mend is still listed below them.
+
+| `python -m benchmarks.promises examples RECORD --pps 1000` | code | acknowledgements | writes | packets | checks of 62 that failed |
+|---|---|---|---|---|---|
+| `--minutes 7 --seed 627341` | b8feb91b | 607 | 4,405 | 815,000 | **5** |
+| `--machines --minutes 4.5 --seed 147449` | b8feb91b | 305 | 1,754 | 407,000 | **7** |
+| `--phases nodes switches --minutes 30.5 --seed 795547` | b8feb91b | 2,207 | 13,364 | 2,350,000 | **3** |
+| `--minutes 6 --seed 594417` | 1ea91db3 | 459 | 1,425 | 1,073,000 | **5** |
+| `--machines --minutes 4.5 --seed 706053` | 1ea91db3 | 217 | 531 | 463,000 | **17** |
+| `--machines --minutes 3.3 --pps 500 --seed 36142`, while tests shared its cores | 1ea91db3 | 95 | 176 | 146,000 | **9** |
+
+**At e8a03a55**, with `--pps 1000 --minutes 4` on six cores, no acknowledgement, entry or register write was lost, and no packet was mixed, duplicated or reordered.
+
+- With `--machines --seed 559848`, six checks broke. A successor took up to 5.8 s, writes 15 s and woken nodes 3.1 s. Counts were up to 18.8 s behind. One cut cost 62 packets that had a path, and two drops had a wrong reason.
+- With `--seed 700253`, two broke. A successor took up to 4.0 s, and 14 digests and a packet-in were lost.
+
+**At b8e55513**, with `--pps 1000` on five full cores, which small clusters shared during the runs with `--machines`:
+
+- With `--minutes 4 --seed 401005`, one check broke: a successor took 0.8 s after a kill.
+- With `--machines --minutes 4 --seed 255253`, five did. Successors took up to 6.3 s, woken nodes 5.5 s, writes 11 s and packets 24 s. Counts were up to 21 s behind, and 12 s without saying so.
+- With `--machines --phases cuts --minutes 5 --seed 408771`, eleven did. **A register repeated counts in one cut, after the only report of a loss**, and a meter passed too many. An edit had left their holders no two disjoint routes.
+  1,146 packets were lost just after two healings, some under a wrong reason, and 356 were overtaken across a flip. Packets, counts and writes were late as above, and counts were withheld for 6 s.
+- With `--phases together refits nodes --minutes 6 --seed 81279`, successors took up to 3.2 s after a kill, 171 packets were overtaken across a flip, and copies took up to 62 s.
+  `counters_keep_count` also blamed what three crashes had lost and reported, on hosts that no reading had shown. It now knows those by their events.
+
+In none was an acknowledgement or an answered write of entries lost, a packet mixed or duplicated, a drop uncounted in the end, or a limit passed.
+The first run's own receiver dropped 39 packets, on which no breach rests. In the soak, nodes that restarted after nine minutes may have run d1906ad1.
+
+**What did not hold.**
+
+| promise | check | what was seen |
+|---|---|---|
+| P55, P93, P112 | `registers_keep_count`, `registers_read_true` | **A register lost writes though nothing crashed**, in one cut each of two runs. With 1ea91db3 they were made after the cut had healed. Packets met a register out of order in two cuts, and once as a rack woke. |
+| P56 | `lost_writes_are_reported` | The only report of that later loss came before its writes. |
+| P38, P101 | `changes_lose_nothing`, `errands_lose_nothing` | **46 packets were lost with no node failed**, once, when the leader's machine was cut off from the nodes. |
+| P39 | `several_failures_cost_a_second` | A deployment with registers dropped for a whole cut with a copy in reach, once each in two runs. |
+| P41, P46 | `woken_nodes_carry`, `buffering_ends` | Packets were held up for 2 to 8 s after most healings, and for 12 s when a rack's switches woke with no leader. Some arrived 25 s late. |
+| P42 | `drops_have_true_reasons` | What a paused switch had taken in was counted twice, the second time as `no_path`. |
+| P44, P110 | `counts_keep_up`, `counts_are_shown` | Counts were up to 21 s behind in cuts. Mostly they said so, but not just after a healing, nor in one cut between nodes. None were shown for 10 s. |
+| P45 | `accounts_balance` | After two losses of power, one deployment's books were out by 88, of which `switch_failure` may explain 80. |
+| P49 | `flows_keep_order` | A flip reordered flows in 6 of 37 pauses of a rack, and in some cuts. |
+| P59, P119 | `meters_keep_their_rates` | One crash refilled a meter whose standby was being drained. After a cut it once passed too few. |
+| P66 | `writes_end` | Writes waited for up to 20 s in cuts, of the leader or of a host from the control plane. On full cores some waited 10 s without. |
+| P71 | `controllers_see_only_a_delay` | A primary's write was once refused as not the primary's. |
+| P72 | `primaries_hear_everything` | Digests were lost while a new leader started, and a few packet-ins in changes of the fabric. |
+| P52, P88 | `drains_end`, `rollouts_end` | Under cuts and on full cores, versions took up to 114 s, and one drain had not ended after 71 s. |
+| P90 | `leaders_are_replaced` | A successor took 0.6 to 3 s after a kill, 3.8 to 4.6 s after a pause, and 4.8 to 8.4 s after a cut. |
+| P91 | `copies_return` | Copies took 47 to 131 s, four times. It reads the latest version, so a pause or a slow edit counts too. |
+| P109 | `memory_levels_off`, `store_levels_off` | In half an hour tags and room levelled off. The orchestrators' memory still rose by 5%, the endpoints' by 3.5%, and the store's data by 6%, to 9 MB. |
+
+In the soak, 1,203 packets were excused that were overtaken as a node failed or returned. [Later runs](../docs/promise-check.md#results) have a page of their own.
