@@ -94,19 +94,16 @@ _STEPS_TO_4: list[Callable[[Tables], None]] = [
 ]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
+_STEPS_TO_5: list[Callable[[Tables], None]] = []
 
-def _take_the_steps_to_4(tables: Tables) -> None:
-    for step in _STEPS_TO_4:
-        step(tables)
-
-
-_MIGRATIONS: tuple[Callable[[Tables], None], ...] = (
-    _adopt_unversioned,
-    _use_the_fields_words,
-    _add_the_fabric,
-    _take_the_steps_to_4,
+_MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
+    [_adopt_unversioned],
+    [_use_the_fields_words],
+    [_add_the_fabric],
+    _STEPS_TO_4,
+    _STEPS_TO_5,
 )
-"""The one at index n changes tables of version n, in place, into tables of version n + 1."""
+"""The steps at index n change tables of version n, in place, into tables of version n + 1."""
 
 VERSION = THIS_SOFTWARE.store_schema
 
@@ -118,8 +115,9 @@ def migration(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
     if version == VERSION:
         return {}
     tables = _decode(stored)
-    for migrate in _MIGRATIONS[version:]:
-        migrate(tables)
+    for steps in _MIGRATIONS[version:]:
+        for step in steps:
+            step(tables)
     removals = dict.fromkeys(key for key in stored if "/" in key)
     return {**removals, **_encode(tables), VERSION_KEY: b"%d" % VERSION}
 
