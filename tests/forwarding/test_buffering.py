@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 from typing import NamedTuple
 
-from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.packets import ORIGIN_BYTES, record
 
 FIRST, SECOND = (Batch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))

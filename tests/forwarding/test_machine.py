@@ -19,7 +19,7 @@ from tasuki.forwarding import (
     Resume,
     Run,
 )
-from tasuki.forwarding.machine.traffic import TURN_BYTES
+from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
 from tasuki.forwarding.messages import Close
 from tasuki.forwarding.packets import PIECE_BYTES, record
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless

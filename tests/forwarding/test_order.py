@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import TICK_S, UNRUN, Deliver, Export, Forward, Ingress, Resume, Run
-from tasuki.forwarding.machine.traffic import TURN_BYTES
+from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
 from tasuki.forwarding.messages import Stuck
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene

@@ -4,10 +4,10 @@ import math
 from dataclasses import replace
 
 import pytest
+from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
 
 from tasuki.fabric import Endpoint
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
-from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
 from tasuki.forwarding.messages import Claim, Recall
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene

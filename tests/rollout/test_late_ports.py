@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT
-from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.packets import EXCESS, MARKER, record, split_records
 from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos

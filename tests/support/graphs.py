@@ -23,7 +23,7 @@ from tasuki.forwarding import (
     Register,
     Run,
 )
-from tasuki.forwarding.entries import hops_beyond, ordered_groups
+from tasuki.forwarding.entries import ordered_groups
 from tasuki.workload import RMT
 
 VNI = 7001
@@ -88,7 +88,6 @@ class Graph:
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
             ordered_groups=ordered[node],
-            hops_beyond=hops_beyond(entries, ordered, node),
             growth_bytes=self._growth_bytes,
             segment_hosts=hosts if self._growth_bytes and any(node in each for each in hosts) else (),
         )

@@ -94,7 +94,25 @@ _STEPS_TO_4: list[Callable[[Tables], None]] = [
 ]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
-_STEPS_TO_5: list[Callable[[Tables], None]] = []
+
+def _drop_ranks(tables: Tables) -> None:
+    """Take the ranks out of the routes. A `Run` that had one is for resumed packets."""
+    for generation in tables["generations"].values():
+        entries = [entry for of_node in generation["routing"]["entries"].values() for entry in of_node]
+        waits = [*generation.get("waits", ()), *generation.get("silent_waits", ())]
+        for entry in entries:
+            del entry[4:]  # The port that it leads to.
+        for wait in waits:
+            wait.pop("holds_ports", None)
+            del wait["goal"][5:]
+        for action in (*(entry[0] for entry in entries), *(wait["goal"] for wait in waits)):
+            if action[0] == "Run":
+                action[5:] = map(bool, action[5:])
+            elif action[0] == "Deliver":
+                del action[2:]
+
+
+_STEPS_TO_5: list[Callable[[Tables], None]] = [_drop_ranks]
 
 _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
     [_adopt_unversioned],

@@ -63,14 +63,12 @@ class Cabling:
     """All that one node knows of the fabric. `endpoints` are those among itself and its neighbours.
 
     `mbps` has each neighbour, with the speed of the link to it. An uplink has none.
-    The endpoints that are `single_homed` have only one switch.
     """
 
     metadata_budget_bytes: int
     mtu_bytes: int
     mbps: Mapping[str, float | None]
     endpoints: frozenset[str]
-    single_homed: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -93,8 +91,7 @@ class Fabric:
     def cabling(self, node: str) -> Cabling:
         mbps = {neighbour: self.capacity_mbps.get((node, neighbour)) for neighbour in self.neighbours[node]}
         endpoints = frozenset(name for name in (node, *mbps) if name in self.endpoints)
-        single_homed = frozenset(name for name in endpoints if len(self.endpoints[name].switches) == 1)
-        return Cabling(self.metadata_budget_bytes, self.mtu_bytes, mbps, endpoints, single_homed)
+        return Cabling(self.metadata_budget_bytes, self.mtu_bytes, mbps, endpoints)
 
     @cached_property
     def neighbours(self) -> Mapping[str, tuple[str, ...]]:

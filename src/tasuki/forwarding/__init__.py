@@ -1,7 +1,6 @@
 """The forwarding protocol that planners write and nodes follow. See docs/forwarding.md."""
 
 from tasuki.forwarding.entries import (
-    BY_GROUP,
     TO_STANDBY,
     UNRUN,
     Action,
@@ -12,7 +11,6 @@ from tasuki.forwarding.entries import (
     Hop,
     Import,
     Ingress,
-    Rank,
     Register,
     Resume,
     Run,
@@ -52,7 +50,6 @@ from tasuki.forwarding.node import (
 from tasuki.forwarding.pages import Page, cell_words, cells_in_a_page
 
 __all__ = [
-    "BY_GROUP",
     "NOT_DROPS",
     "NO_DEPLOYMENT",
     "TICK_S",
@@ -87,7 +84,6 @@ __all__ = [
     "Phase",
     "Pipeline",
     "Progress",
-    "Rank",
     "Register",
     "Resume",
     "Rewritten",

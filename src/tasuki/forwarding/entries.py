@@ -6,13 +6,10 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from tasuki.p4 import PASS_PORT
-
 TO_STANDBY = 0xFFFF
 """The next-hop group by which an owner's `Run` passes packets on, unrun, once its standby has taken over."""
 UNRUN = 0xFFFE
-"""The group at which a `Run` buffers its packets, unrun, if its registers' cells have not reached it."""
-BY_GROUP = -1
+"""The group at which a `Run` buffers its packets if it lacks its cells, and an `Ingress` its backlog."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,13 +30,6 @@ class Register:
     def has_presets(self) -> bool:
         """Whether it began with presets. Its id then ends in their digest, and else in a version's number."""
         return "+" in self.id.rpartition(".")[2]
-
-
-Rank = tuple[int, ...]
-"""Where packets that a switch had buffered belong among the others. It is empty for all other packets.
-
-It starts with the generation that they entered, and goes on with how far they still had to go.
-"""
 
 
 # Entries are msgspec structs because there are very many, and their union crosses the wire.
@@ -69,20 +59,20 @@ class Run(_Action, frozen=True):
     """Runs a segment as if the packet came in on `in_port`, and takes the group of its output port.
 
     Each pass through the program has entries of its own, so the graph stays acyclic and counts the passes.
+    One that `is_resumed` is for packets that switches had buffered, which are to meet its registers first.
     """
 
     segment: int
     in_port: int = 0
     standby: bool = False
     earlier_passes: int = 0
-    rank: Rank = ()
+    is_resumed: bool = False
 
 
 class Deliver(_Action, frozen=True):
     """On an endpoint: hands the packet to a port's host."""
 
     port: int
-    rank: Rank = ()
 
 
 class Resume(_Action, frozen=True):
@@ -138,20 +128,12 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     endpoint that has yet to join, or if it has no hops and is not among `NodeRoutes.waits`. A port with no
     group drops them as `no_such_port`. `sources` names each neighbour once for each of its entries that can
     send here. `watched` marks the routes of register writes, whose links are probed even when idle.
-    Behind the last segment, `to_port` is the port that it leads to. That segment's `Run` has `BY_GROUP`.
     """
 
     action: Action
     groups: Mapping[int, tuple[Hop, ...]]
     sources: tuple[str, ...]
     watched: bool = False
-    to_port: int | None = None
-
-    def port_of(self, group: int) -> int | None:
-        """Returns the port to which a group's packets are bound, or None if that is not known yet."""
-        if self.to_port != BY_GROUP:
-            return self.to_port
-        return group if group < PASS_PORT else None
 
 
 def ordered_groups(
@@ -173,17 +155,3 @@ def ordered_groups(
             found[at.node][at.entry] = tuple(sorted({group, *found[at.node].get(at.entry, ())}))
             ahead.append(at)
     return found
-
-
-def hops_beyond(
-    entries: Mapping[str, Sequence[Entry]], ordered: Mapping[str, Mapping[int, Sequence[int]]], node: str
-) -> tuple[tuple[Hop, tuple[Hop, ...]], ...]:
-    """Pairs each hop that a node's ordered groups can go round with its own hops towards a register."""
-    found: dict[Hop, tuple[Hop, ...]] = {}
-    for index, groups in ordered.get(node, {}).items():
-        for hops in (entries[node][index].groups[group] for group in groups):
-            for hop in hops if len(hops) > 1 else ():
-                far_groups = entries[hop.node][hop.entry].groups
-                beyond = (far for group in ordered[hop.node].get(hop.entry, ()) for far in far_groups[group])
-                found[hop] = tuple(dict.fromkeys(beyond))
-    return tuple((hop, beyond) for hop, beyond in found.items() if beyond)

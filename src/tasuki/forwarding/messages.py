@@ -4,7 +4,6 @@ import math
 
 import msgspec
 
-from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.node import NodeRoutes
 
 Stamp = tuple[int, int]
@@ -88,76 +87,6 @@ class DeadEnd(_Message, frozen=True):
 
     generation: int
     entry: int
-
-
-class Bypass(_Message, frozen=True):
-    """The first node of `trail` has `lost` a hop, and waits to take a backup. It is flooded.
-
-    It asks for a `Flush` through each entry `beyond` that hop, and asks again with a higher `attempt`.
-    """
-
-    generation: int
-    serial: int
-    attempt: int
-    trail: tuple[str, ...]
-    lost: Hop
-    beyond: tuple[Hop, ...]
-
-
-class Flush(_Message, frozen=True):
-    """Follows an entry's packets to their last register. `trail` has the nodes that have sent it so far.
-
-    If a `Bypass` has asked for it, `via` is the entry for which it answers.
-    """
-
-    generation: int
-    entry: int
-    serial: int
-    trail: tuple[str, ...]
-    via: Hop | None = None
-
-
-class Flushed(_Message, frozen=True):
-    """Answers a `Flush`, back along its trail. `trail` has the nodes that come after the receiver.
-
-    If it `is_in_vain`, earlier packets are left to a later generation, and so must later ones be.
-    If it `is_queued`, the `Flush` waits for a link behind earlier packets, and the real answer is to come.
-    """
-
-    generation: int
-    serial: int
-    trail: tuple[str, ...]
-    is_in_vain: bool = False
-    is_queued: bool = False
-    via: Hop | None = None
-
-
-class Overtaken(_Message, frozen=True):
-    """Later packets go another way. Any that are stuck at this entry, or behind it, must meet no register."""
-
-    generation: int
-    entry: int
-
-
-class Resumed(_Message, frozen=True):
-    """A switch has sent on all the buffered packets that this generation took over there. It is flooded."""
-
-    generation: int
-    switch: str
-
-
-class Stuck(_Message, frozen=True):
-    """Packets of a generation are stuck on a switch, or are so no longer. It is flooded, as a `Commit` is.
-
-    `ports` are those to which they are bound, with None for packets that have yet to be given one.
-    A switch's word with a higher `serial` replaces the one before.
-    """
-
-    deployment: str
-    generation: int
-    switch: str
-    serial: int
-    ports: frozenset[int | None]
 
 
 class Commit(_Message, frozen=True):
@@ -274,11 +203,6 @@ GenerationMessage = (
     | Refuse
     | Doubt
     | DeadEnd
-    | Bypass
-    | Flush
-    | Flushed
-    | Overtaken
-    | Resumed
     | Close
     | Confirm
     | Writes
@@ -288,4 +212,4 @@ GenerationMessage = (
     | Broken
     | Ahead
 )
-Message = GenerationMessage | Commit | Stuck | Ping | Pong
+Message = GenerationMessage | Commit | Ping | Pong

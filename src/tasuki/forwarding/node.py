@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
-from tasuki.forwarding.entries import Entry, Hop, Register, Run
+from tasuki.forwarding.entries import Entry, Register, Run
 from tasuki.forwarding.pages import Page
 
 TICK_S = 0.05
@@ -92,10 +92,6 @@ class NodeRoutes:
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()
     allowances: Mapping[int, tuple[float, float, float]] = field(default_factory=dict)
-    resumers: frozenset[str] = frozenset()
-    """The switches that send buffered packets on. Ports wait for those, so as not to overtake them."""
-    awaited_resumes: frozenset[int] = frozenset()
-    """This switch's `Resume` entries that have no route yet, and that ports wait for all the same."""
     invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()
@@ -114,8 +110,6 @@ class NodeRoutes:
     """Those of this switch's segments that have no registers, and a copy on another switch."""
     ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
     """By entry, the groups whose packets have a register of the tenant's ahead. They must stay in order."""
-    hops_beyond: tuple[tuple[Hop, tuple[Hop, ...]], ...] = ()
-    """Each hop of those that has a backup, with the hops by which its packets go on to a register."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
 

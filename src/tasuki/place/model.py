@@ -19,7 +19,7 @@ from tasuki.fabric import (
 )
 from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
 from tasuki.forwarding.packets import TAGS
-from tasuki.p4 import FAN_OUT_TABLES
+from tasuki.p4 import FAN_OUT_TABLES, is_added
 from tasuki.split.result import Split
 
 Load = Mapping[tuple[str, str], float]
@@ -78,6 +78,15 @@ class Chain:
     def limits_frames(self, mtu_bytes: int) -> bool:
         """Say whether its split keeps out frames that the links would carry."""
         return self.tenant_mtu_bytes(mtu_bytes) < mtu_bytes - self.metadata_bytes
+
+    @property
+    def stateful_segments(self) -> frozenset[int]:
+        """Those with a register of the tenant's, which each flow's packets must meet in order."""
+        return frozenset(
+            index
+            for index, segment in enumerate(self.segments)
+            if not all(is_added(register.name) for register in segment.registers)
+        )
 
     @property
     def reserved_bytes(self) -> int:

@@ -180,7 +180,7 @@ def _is_resumed(situation: Situation, generation: Generation, group: _Group) -> 
 
 def pickups(situation: Situation, deployment: str, release: Release) -> tuple[PickUp, ...]:
     """List what a new generation should resume. Groups that are empty for now count too."""
-    state, is_any_stuck = situation.state, False
+    state = situation.state
     found: list[PickUp] = []
     for generation in state.generations_of(deployment):
         groups = list(_buffering(situation, generation))
@@ -188,54 +188,12 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             groups += _groups_without_route(situation, generation)
             groups += _still_filling(situation, generation)
         begun = state.release(generation.release)
-        distances = _Distances(generation)
-        behind = list(_owners_that_may_wait(situation, generation)) if is_any_stuck else []
-        for group in _not_resumed(situation, generation, dict.fromkeys(groups + behind)):
+        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
             goal = _goal(generation, group)
-            action = generation.routing.entries[group.node][group.entry].action
-            if group.node in situation.fabric.switches and not isinstance(action, Resume):
-                goal = replace(goal, rank=(*goal.rank, generation.number, distances.of(group)))
             can_finish = begun is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
-            if can_finish or group in groups:
-                found.append(PickUp(group.node, resume, goal if can_finish else None))
-            is_any_stuck |= can_finish and isinstance(goal, Run) and bool(goal.rank)
+            found.append(PickUp(group.node, resume, goal if can_finish else None))
     return tuple(found)
-
-
-def _owners_that_may_wait(situation: Situation, generation: Generation) -> Iterator[_Group]:
-    """Yield where a generation's owners would buffer the packets that they hold for an older one's."""
-    release = situation.state.release(generation.release)
-    if release is None or generation.stage is not Stage.COMMITTED:
-        return
-    for node in sorted({holders[0] for holders in generation.routing.holders.values()}):
-        if situation.reached(node, generation, Phase.CLOSED):
-            continue
-        for index, entry in enumerate(generation.routing.entries[node]):
-            if not (isinstance(run := entry.action, Run) and entry.sources) or run.standby:
-                continue
-            if release.chain.segments[run.segment].registers:
-                yield _Group(node, index, UNRUN)
-
-
-class _Distances:
-    """Counts the hops on the longest way from a group to a port. Packets with fewer to go are the earlier."""
-
-    def __init__(self, generation: Generation) -> None:
-        self._entries = generation.routing.entries
-        self._known: dict[Hop, int] = {}
-
-    def of(self, group: _Group) -> int:
-        if group.number == UNRUN:
-            return 1 + self._from(Hop(group.node, group.entry))
-        hops = self._entries[group.node][group.entry].groups[group.number]
-        return max((1 + self._from(hop) for hop in hops), default=0)
-
-    def _from(self, at: Hop) -> int:
-        if at not in self._known:
-            groups = self._entries[at.node][at.entry].groups
-            self._known[at] = max((self.of(_Group(at.node, at.entry, each)) for each in groups), default=0)
-        return self._known[at]
 
 
 def _goal(generation: Generation, group: _Group) -> Run | Deliver:
@@ -249,7 +207,7 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver:
     while True:
         entry = entries[hop.node][hop.entry]
         if isinstance(entry.action, Run):
-            return replace(entry.action, standby=False)
+            return replace(entry.action, standby=False, is_resumed=False)
         if isinstance(entry.action, Deliver):
             return entry.action
         hop = entry.groups[0][0]
@@ -303,26 +261,10 @@ def find_waits(
             if is_any_returning and isinstance(routing.entries[wait.node][wait.entry].action, Run):
                 waits.append(wait)
         elif outlook.has_route_soon(wait):
-            is_brief = _resumes_on_a_switch(situation, routing, wait) and outlook.has_route_after_hold_down(
-                wait
-            )
-            waits.append(dataclasses.replace(wait, holds_ports=is_brief))
+            waits.append(wait)
         elif outlook.has_route_if_silent_wake(wait):
-            holds_ports = _resumes_on_a_switch(situation, routing, wait) and _has_registers_ahead(
-                release, wait
-            )
-            silent_waits.append(dataclasses.replace(wait, holds_ports=holds_ports))
+            silent_waits.append(wait)
     return tuple(waits), tuple(silent_waits)
-
-
-def _has_registers_ahead(release: Release, wait: Wait) -> bool:
-    ahead = release.chain.segments[wait.goal.segment :] if isinstance(wait.goal, Run) else ()
-    return any(segment.registers for segment in ahead)
-
-
-def _resumes_on_a_switch(situation: Situation, routing: Routing, wait: Wait) -> bool:
-    is_resume = isinstance(routing.entries[wait.node][wait.entry].action, Resume)
-    return is_resume and wait.node in situation.fabric.switches
 
 
 def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[PickUp]) -> Iterator[Wait]:
@@ -336,12 +278,12 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
                 match entry.action:
                     case Ingress(port=port):
                         yield Wait(node, index, group, Run(0, port))
-                    case Run(earlier_passes=earlier, rank=rank) if group == PASS_PORT:
-                        yield Wait(node, index, group, Run(0, PASS_PORT, False, earlier + 1, rank))
-                    case Run(segment=segment, rank=rank) if segment == last_segment:
-                        yield Wait(node, index, group, Deliver(group, rank))
-                    case Run(segment=segment, earlier_passes=earlier, rank=rank):
-                        yield Wait(node, index, group, Run(segment + 1, earlier_passes=earlier, rank=rank))
+                    case Run(earlier_passes=earlier) if group == PASS_PORT:
+                        yield Wait(node, index, group, Run(0, PASS_PORT, False, earlier + 1))
+                    case Run(segment=segment) if segment == last_segment:
+                        yield Wait(node, index, group, Deliver(group))
+                    case Run(segment=segment, earlier_passes=earlier):
+                        yield Wait(node, index, group, Run(segment + 1, earlier_passes=earlier))
                     case Resume() as resume if goal := goals[node, resume]:
                         yield Wait(node, index, group, goal)
 
@@ -452,9 +394,6 @@ class _Outlook:
 
     def has_route_now(self, wait: Wait) -> bool:
         return self._has_route(wait, frozenset(), self._outage.links)
-
-    def has_route_after_hold_down(self, wait: Wait) -> bool:
-        return self._has_route(wait, frozenset(), self._dead_links)
 
     def has_route_soon(self, wait: Wait) -> bool:
         # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.

@@ -5,9 +5,8 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Fabric
-from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Resume, Run, SenderRule
-from tasuki.forwarding.entries import hops_beyond, ordered_groups
-from tasuki.p4.program import is_added
+from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
+from tasuki.forwarding.entries import ordered_groups
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive
@@ -196,8 +195,6 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
         copiers=generation.routing.copiers,
-        resumers=_resumers(fabric, generation) if ports else frozenset(),
-        awaited_resumes=frozenset(wait.entry for wait in waits if wait.node == node and wait.holds_ports),
         allowances={
             index: _allowance(chain, generation.routing.routes, index, node)
             for index in bindings
@@ -216,9 +213,6 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             if not each.registers and len(generation.hosts[index]) > 1
         ),
         ordered_groups=_ordered_groups(release, generation.routing).get(node, {}),
-        hops_beyond=hops_beyond(
-            generation.routing.entries, _ordered_groups(release, generation.routing), node
-        ),
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
@@ -236,10 +230,7 @@ def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str,
 
 @cached_while_alive
 def _ordered_groups(release: Release, routing: Routing) -> dict[str, dict[int, tuple[int, ...]]]:
-    stateful = set()
-    for index, segment in enumerate(release.chain.segments):
-        if not all(is_added(register.name) for register in segment.registers):
-            stateful.add(index)
+    stateful = release.chain.stateful_segments
     return ordered_groups(routing.entries, stateful) if stateful else {}
 
 
@@ -251,19 +242,6 @@ def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[st
         if any(loads):
             reserved[peer] = loads
     return reserved
-
-
-def _resumers(fabric: Fabric, generation: Generation) -> frozenset[str]:
-    """Return the switches where a generation has a route for packets that an earlier one has buffered.
-
-    So are those where the next may have one in a moment. Later packets would pass them meanwhile.
-    """
-    resumers = {wait.node for wait in (*generation.waits, *generation.silent_waits) if wait.holds_ports}
-    for switch in generation.routing.entries.keys() & fabric.switches.keys():
-        for entry in generation.routing.entries[switch]:
-            if isinstance(entry.action, Resume) and entry.groups.get(0):
-                resumers.add(switch)
-    return frozenset(resumers)
 
 
 def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float, float]:

@@ -244,17 +244,12 @@ class Stage(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class Wait:
-    """A next-hop group with no hops that buffers its packets, and what is to happen to them next.
-
-    If it `holds_ports`, it is a switch's `Resume` whose packets lack only a link in hold-down, or wait
-    for a silent switch or a dead link with a register still ahead of them.
-    """
+    """A next-hop group with no hops that buffers its packets, and what is to happen to them next."""
 
     node: str
     entry: int
     group: int
     goal: Run | Deliver
-    holds_ports: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -156,9 +156,8 @@ class Links:
 
     def _fail(self, link: Link, reason: object) -> None:
         _log.debug("session ended", neighbour=link.neighbour, reason=str(reason))
-        has_left = link.session is not None and link.has_heard_goodbye
         self.hang_up(link.neighbour)
-        self._machine.end_session(link.neighbour, has_left=has_left)
+        self._machine.end_session(link.neighbour)
 
     # From the machine
 

@@ -13,7 +13,7 @@ from tasuki.emulator.node.intake import MOST_STEERED_PORTS
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S
 from tasuki.emulator.node.trend import WINDOW_S, Trend
 from tasuki.forwarding import NO_DEPLOYMENT, NodeMachine, NodeRoutes
-from tasuki.forwarding.machine.traffic import MOST_HELD_BYTES
+from tasuki.forwarding.machine.traffic.holds import MOST_HELD_BYTES
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import Severity, send_notice, tell_relay
 

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,
-    UNRUN,
     Deliver,
     Export,
     Forward,
@@ -15,21 +14,15 @@ from tasuki.forwarding.entries import (
     Resume,
     Run,
 )
-from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
 from tasuki.forwarding.machine.receipts import Receipts
 from tasuki.forwarding.machine.registers import Registers, Update
-from tasuki.forwarding.machine.stragglers import Stragglers
-from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Close, Confirm, Order, Repeat, Resumed, Writes
+from tasuki.forwarding.machine.traffic import NoRoute, Traffic
+from tasuki.forwarding.machine.waits import Waits
+from tasuki.forwarding.messages import Close, Confirm, Order, Repeat, Writes
 from tasuki.p4 import is_added
 
-# How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
-# A stall on the old routes ends, or is fenced as a failure, within half of that. A repair then gets as long.
-ORDER_WAIT_TICKS = 40
-# How many its ports wait for the packets that its switches resume, which may be a full buffer.
-RESUME_WAIT_TICKS = 40
-# How many an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
+# How many ticks an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
 # How many a holder that has stood still allows for its links to return, and to bring an `Ahead` or a `Claim`.
 WAKING_TICKS = 30
@@ -47,49 +40,35 @@ class Closing:
         self.to_examine: dict[Vertex, None] = {}
         self.behind_packets: dict[Vertex, None] = {}
         self.releasing: dict[Vertex, None] = {}
-        self.order_wait_ticks: dict[Vertex, int] = {}
-        self.resume_wait_ticks: dict[Vertex, int] = {}
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.waking_ticks: dict[Vertex, int] = {}
         self.with_broken_streams: set[Generation] = set()
-        self.stragglers = Stragglers(traffic)
+        self.waits = Waits()
         self.receipts = Receipts(traffic, registers)
         self._traffic = traffic
         self._registers = registers
-        self._deliveries: dict[Vertex, None] = {}
-        self._behind_older_entries: dict[Vertex, None] = {}
         self._resuming: dict[Vertex, NoRoute] = {}
-        # The owners' entries that have yet to run a packet, and whether each has waited for stragglers.
-        self._yet_to_run: dict[Vertex, bool] = {}
 
     def wake(self, generation: Generation, held: Mapping[int, Generation]) -> None:
         """`held` are all the node's generations."""
         generation.awake = True
+        self.waits.wake(generation)
         for vertex in generation.vertices:
             action = vertex.entry.action
             if isinstance(action, Export) and action.hand_over:
                 self.export(self._registers.begin_hand_over(vertex))
-            elif isinstance(action, Deliver):
-                self._deliveries[vertex] = None
-                self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
             elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
-                vertex.vni, vertex.entered_in = end.vertex.vni, end.vertex.entered_in
-            elif vertex.vni is not None and (generation.routes.resumers or self._has_earlier_packets(vertex)):
-                self.resume_wait_ticks[vertex] = RESUME_WAIT_TICKS
-                self._traffic.back_up(vertex)
-            elif vertex.is_owner and self._has_a_senior(vertex):
-                self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
+            elif isinstance(action, Ingress):
+                self._traffic.ports.wake(vertex)
         for vertex in generation.vertices:
             if isinstance(action := vertex.entry.action, Run):
                 vertex.holding = bool(vertex.registers)  # Until it is examined, and found to have its cells.
-                if vertex.is_owner:
-                    self._yet_to_run[vertex] = False
             elif isinstance(action, Deliver):
                 vertex.holding = self._must_wait(vertex)
             self._traffic.open(vertex)
         self._carry_take_overs(generation.vertices)
-        self.examine([*generation.vertices, *self._yet_to_run])
+        self.examine(generation.vertices)
 
     def examine(self, vertices: Iterable[Vertex]) -> None:
         self.to_examine.update(dict.fromkeys(vertices))
@@ -101,20 +80,15 @@ class Closing:
             stirred.clear()
             if buffer.news:
                 buffer.news, self.changed = False, True
-                self.examine([*self._resuming, *self.behind_packets, *self._behind_older_entries])
+                self.examine([*self._resuming, *self.behind_packets])
             vertices, self.to_examine = self.to_examine, {}
             for vertex in vertices:
                 if vertex.is_open:
                     self._move_on(vertex)
-        self.stragglers.review(self.behind_packets)
 
     def tick(self) -> None:
-        self.stragglers.tick(self.behind_packets)
         self.receipts.tick()
-        self.order_wait_ticks = {vertex: max(left - 1, 0) for vertex, left in self.order_wait_ticks.items()}
-        self.examine(self.order_wait_ticks)
-        self.resume_wait_ticks = {vertex: left - 1 for vertex, left in self.resume_wait_ticks.items()}
-        self.examine(self.resume_wait_ticks)
+        self.examine(self.waits.tick())
         for vertex, left in self.firm_refusal_ticks.items():
             self.firm_refusal_ticks[vertex] = max(left - 1, 0)
             if left == 1:
@@ -128,34 +102,25 @@ class Closing:
 
     def give_up_order(self) -> bool:
         """Has deliveries wait for older ones no longer. Says whether they have all been made."""
-        self.order_wait_ticks = dict.fromkeys(self.order_wait_ticks, 0)
-        self.examine(self._deliveries)
-        return not any(vertex.held for vertex in self._deliveries)
-
-    def note_resumed(self, generation: Generation, switch: str) -> None:
-        """Passes on that a switch has sent its buffered packets on. The ports may be waiting for that."""
-        if switch not in generation.resumed:
-            generation.resumed.add(switch)
-            for neighbour in generation.listeners():
-                self._traffic.send(neighbour, Resumed(generation.number, switch))
-            self.examine(self.resume_wait_ticks)
+        self.examine(deliveries := self.waits.give_up_deliveries())
+        return not any(vertex.held for vertex in deliveries)
 
     def next_turn(self) -> None:
         self._traffic.sort_output()
         self._traffic.loop.begin_turn()
         vertices, self.releasing = list(self.releasing), {}
-        if self._traffic.deferring:
+        if self._traffic.holds.deferring:
             self.account()
             self.releasing = self._left_for_later_turns(vertices)
             vertices = [vertex for vertex in vertices if vertex not in self.releasing]
             # Entries share their segment's time, so each must go first in its turn.
             vertices = vertices[1:] + vertices[:1]
-        self._traffic.time_deferrals()
+        self._traffic.holds.time_deferrals()
         self.examine(vertices)
 
     def _left_for_later_turns(self, vertices: list[Vertex]) -> dict[Vertex, None]:
         """Deployments with deferred packets get a turn each, or links would wait for all of them at once."""
-        deferring = [vertex for vertex in vertices if vertex in self._traffic.deferring]
+        deferring = [vertex for vertex in vertices if vertex in self._traffic.holds.deferring]
         return {
             vertex: None
             for vertex in deferring
@@ -260,71 +225,18 @@ class Closing:
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes those that waited for it."""
         vertex.closed = True
-        self._traffic.deferring.pop(vertex, None)
+        self._traffic.holds.deferring.pop(vertex, None)
         self.behind_packets.pop(vertex, None)
-        self.order_wait_ticks.pop(vertex, None)
-        self.resume_wait_ticks.pop(vertex, None)
         self.firm_refusal_ticks.pop(vertex, None)
-        self._deliveries.pop(vertex, None)
-        self._behind_older_entries.pop(vertex, None)
-        self._yet_to_run.pop(vertex, None)
         self._resuming.pop(vertex, None)
-        self.examine(self._resuming)
-        if vertex.vni is not None:
-            self.examine([*self.resume_wait_ticks, *self._behind_older_entries])
-        is_delivery = isinstance(vertex.entry.action, Deliver)
-        self.examine(self.order_wait_ticks if is_delivery else self._registers.sharing(vertex))
+        self.examine([*self._resuming, *self.waits.retire(vertex), *self._registers.sharing(vertex)])
 
     def _must_wait(self, vertex: Vertex) -> bool:
-        """Even once its time is up, an entry lets those go first that have earlier packets at hand."""
-        keeps_order = self.order_wait_ticks.get(vertex, 0) > 0
-        if isinstance(vertex.entry.action, Deliver):
-            seniors = [other for other in self._deliveries if _delivers_before(other, vertex)]
-            is_first = not seniors and not self.stragglers.are_ahead_of(vertex)
-            return (keeps_order and not is_first) or any(other.held for other in seniors)
-        if vertex in self.order_wait_ticks and self._has_a_senior(vertex, with_packets=not keeps_order):
+        if self.waits.must_wait(vertex):
             return True
-        if vertex.gate and vertex.gate.is_overdue and vertex not in self._traffic.deferring:
+        if vertex.gate and vertex.gate.is_overdue and vertex not in self._traffic.holds.deferring:
             return True
         return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
-
-    def _has_a_senior(self, run: Vertex, *, with_packets: bool = False) -> bool:
-        """Whether another's resumed packets, in this generation, are to meet a `Run`'s registers first.
-
-        After several repairs hundreds share a register, and each asks whenever one closes. So it is lean.
-        """
-        for other in self._registers.sharing(run):
-            if other.closed or other.generation is not run.generation or (with_packets and not other.held):
-                continue
-            if other.is_owner and other.seniority < run.seniority:
-                return True
-        return False
-
-    def _awaits_stragglers(self, run: Vertex) -> bool:
-        """Whether an owner that is ready to begin holds its packets for earlier ones on a switch.
-
-        It gives way as soon as a later generation has a route for its own.
-        """
-        if run not in self._yet_to_run:
-            return False
-        place = NoRoute(run, UNRUN)
-        if any(end == place and resume.entry.groups.get(0) for resume, end in self._resuming.items()):
-            run.gives_way = True
-        elif run.lacks_cells:
-            return False  # It only buffers them, and is judged once it has its cells.
-        elif not run.is_deposed and self.stragglers.are_ahead_of(run):
-            if not self._yet_to_run[run]:
-                self._yet_to_run[run], self.order_wait_ticks[run] = True, ORDER_WAIT_TICKS
-            if self.order_wait_ticks.get(run):  # A wait ends if it comes to lack its cells.
-                return True
-        del self._yet_to_run[run]
-        return False
-
-    def _allow_for_a_repair(self, closed: Vertex) -> None:
-        """Starts the wait of a port's later packets afresh, if a `Deliver` has closed without stragglers."""
-        for vertex, left in self.order_wait_ticks.items():
-            if left and _delivers_before(closed, vertex) and self.stragglers.are_ahead_of(vertex):
-                self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
 
     def _review_cells(self, vertex: Vertex, run: Run) -> None:
         """Has a `Run` buffer its packets while it lacks its cells, and take them up again once it has them.
@@ -344,7 +256,7 @@ class Closing:
         lacks_cells = lacks_cells or self._must_stop(vertex)
         if lacks_cells != vertex.lacks_cells:
             if not lacks_cells:
-                self._traffic.hold_again(vertex)
+                self._traffic.holds.hold_again(vertex)
             vertex.lacks_cells, self.changed = lacks_cells, True
         if not (lacks_cells or run.standby or vertex.is_deposed):
             self.account()
@@ -379,18 +291,14 @@ class Closing:
     def _move_on(self, vertex: Vertex) -> None:
         self._see_to_registers(vertex)
         may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
-        if may_go and vertex not in self.releasing and not self._awaits_stragglers(vertex):
-            self._traffic.release(vertex)
+        if may_go and vertex not in self.releasing:
+            self._traffic.holds.release(vertex)
+            self.examine(self.waits.behind(vertex))
             if vertex.holding:
                 self.releasing[vertex] = None
-        if not vertex.holding:
-            self.order_wait_ticks.pop(vertex, None)
         self._refuse_while_stuck(vertex)
-        if self._awaits_resumers(vertex) or self._keeps_backlog_for_a_flush(vertex):
+        if self._is_behind_a_backlog(vertex):
             return
-        is_entrance = isinstance(vertex.entry.action, Ingress) and vertex not in self.releasing
-        if is_entrance and self._traffic.take_backlog(vertex, self._backlog_of(vertex)):
-            self.releasing[vertex] = None
         if vertex.generation.buffered:
             self._let_buffered_go(vertex)
         if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
@@ -410,42 +318,6 @@ class Closing:
         """One that ends waits even for those of dropped packets, so that the standby has its last stamp."""
         self.account()
         return bool(run.gated_packets) or (run.generation.superseded and run.gate in self._traffic.busy_gates)
-
-    def _awaits_resumers(self, vertex: Vertex) -> bool:
-        """Whether this is an `Ingress` that still waits for earlier packets to be sent on."""
-        generation = vertex.generation
-        may_wait = self.resume_wait_ticks.get(vertex, 0) > 0 and vertex.has_input
-        if may_wait and (generation.routes.resumers - generation.resumed or self._may_pass_a_queue(vertex)):
-            return True
-        if self.resume_wait_ticks.pop(vertex, None) is not None:
-            self.changed |= bool(self._traffic.buffer.places())
-        return False
-
-    def in_line_at_an_entrance(self) -> set[tuple[Vertex, int]]:
-        """The places whose packets a later `Ingress` will take once its wait is over. They need no leader."""
-        places = self._traffic.buffer.places() if self.resume_wait_ticks else ()
-        return {place for place in places if self._entrance_for(place) in self.resume_wait_ticks}
-
-    def _has_earlier_packets(self, entrance: Vertex) -> bool:
-        is_buffering = any(place.vertex.vni == entrance.vni for place in self._traffic.buffer.places())
-        return is_buffering or self._may_pass_a_queue(entrance)
-
-    def _may_pass_a_queue(self, entrance: Vertex) -> bool:
-        """Whether an older `Ingress` of its port has packets waiting for a link, and this has another.
-
-        If their last link dies they enter again, and must do so ahead of later ones. Those with no register
-        ahead are waited for only if that link is their last already.
-        """
-        switches = {hop.node for hop in entrance.hops()}
-        for neighbour, outbox in self._traffic.waiting.items():
-            for older in self._traffic.vertices.values() if outbox.packet_bytes else ():
-                if older is entrance or older.vni != entrance.vni or not outbox.holds_packets_of(older.tag):
-                    continue
-                for group, hops in older.entry.groups.items():
-                    is_last = {hop.node for hop in hops if older.is_live(hop)} == {neighbour}
-                    if switches != {neighbour} and (is_last or group in older.ordered_groups):
-                        return True
-        return False
 
     def review_refusals(self, generation: Generation) -> None:
         """Brings them up to date at once. Otherwise that waits until the entries are examined."""
@@ -481,7 +353,7 @@ class Closing:
         It cannot tell those packets from the others before it has run them, and then they have no way out.
         So the others wait too, if that helps. A port that is merely down does not count.
         """
-        generation, endpoints = vertex.generation, self._traffic.endpoints
+        generation, endpoints = vertex.generation, self._traffic.links.endpoints
         if any(neighbour not in endpoints for neighbour in generation.live_neighbours()):
             return False
         for group, hops in vertex.entry.groups.items():
@@ -489,56 +361,27 @@ class Closing:
                 return True
         return False
 
-    def _entrance_for(self, place: NoRoute) -> Vertex | None:
-        """No segment has run on them, so any version may. A `Resume` goes before one that lacks hops."""
-        has_no_resume = (
-            isinstance(place.vertex.entry.action, Ingress) and place not in self._resuming.values()
-        )
-        return self._traffic.entrance_for(place, may_lack_hops=has_no_resume)
-
-    def _backlog_of(self, entrance: Vertex) -> list[NoRoute]:
-        """Lists the places of older entries whose packets an `Ingress` is to take now."""
-        self._traffic.sort_output()
-        places = (place for place in self._traffic.buffer.places() if place.vertex.vni == entrance.vni)
-        return [place for place in places if self._entrance_for(place) is entrance]
-
-    def _keeps_backlog_for_a_flush(self, vertex: Vertex) -> bool:
-        """Whether an `Ingress`, or an older one, waits to change its hop. A backlog must not go on before."""
-        was_behind = vertex in self._behind_older_entries
-        self._behind_older_entries.pop(vertex, None)
-        if vertex.vni is None or not vertex.has_input:
+    def _is_behind_a_backlog(self, vertex: Vertex) -> bool:
+        """Has the newest `Ingress` of a port take a turn with its backlog. Says whether any is left."""
+        if not vertex.has_backlog or self._traffic.ports.has_successor(vertex):
             return False
-        if self._traffic.has_packets_going_back_out(vertex) or (
-            was_behind and self._may_pass_a_queue(vertex)
-        ):
-            self._behind_older_entries[vertex] = None
-        elif not (vertex.flushing and self._backlog_of(vertex)):
-            return False
-        self._traffic.back_up(vertex)
-        return True
-
-    def _is_left_to_an_entrance(self, place: NoRoute) -> bool:
-        """Whether a later `Ingress` is to take these packets, in order with the others of their port."""
-        entrance = self._entrance_for(place) if place in self._traffic.buffer else None
-        if entrance:
-            self.examine([entrance])
-        return entrance is not None
+        if vertex not in self.releasing and self._traffic.ports.take_backlog(vertex):
+            self.releasing[vertex] = None
+        if vertex.has_backlog:
+            self.behind_packets[vertex] = None
+        else:
+            self.behind_packets.pop(vertex, None)
+        return vertex.has_backlog
 
     def _let_buffered_go(self, vertex: Vertex) -> None:
-        """Sends on the packets whose hop has come back, or which can start again in a later generation."""
+        """Sends on the packets whose hop has come back, unless a later `Ingress` is to take them."""
+        if self._traffic.ports.has_successor(vertex):
+            return
         for place in self._traffic.buffer.places_of(vertex):
-            if vertex in self.releasing:
-                return
-            if self._is_left_to_an_entrance(place) or place.group in vertex.flushing:
-                continue
-            if vertex.next_hop(place.group) and self._traffic.is_first_in_line(place):
-                self._traffic.send_buffered(place)
-            elif self._traffic.has_new_cpu_port(vertex) and place not in self._resuming.values():
-                self._traffic.enter_again(place)
-            else:
-                continue
-            if place in self._traffic.buffer:
-                self.releasing[vertex] = None
+            if vertex not in self.releasing and vertex.next_hop(place.group):
+                self._traffic.groups.send_buffered(place)
+                if place in self._traffic.buffer:
+                    self.releasing[vertex] = None
 
     def _may_yet_send(self, vertex: Vertex) -> bool:
         """Whether it has packets that wait for a link, or for a hop to return. Its edges must stay open."""
@@ -546,20 +389,18 @@ class Closing:
             return True
         for place in self._traffic.buffer.places_of(vertex):
             hops = vertex.entry.groups.get(place.group, ())
-            if place.group in vertex.flushing or any(
-                hop.node in vertex.generation.recovering for hop in hops
-            ):
+            if any(hop.node in vertex.generation.recovering for hop in hops):
                 return True
-        return any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values())
+        return self._traffic.links.has_packets_of(vertex)
 
     def _is_still_resuming(self, vertex: Vertex) -> bool:
         """Takes what is buffered. More can come until the entry with no route has closed."""
         if (end := self._resuming.get(vertex)) is None:
             return False
-        if self._is_left_to_an_entrance(end):
-            return True
+        if self._traffic.ports.has_successor(end.vertex):
+            return False
         if vertex not in self.releasing:
-            self._traffic.resume(vertex, end)
+            self._traffic.groups.resume(vertex, end)
         if end in self._traffic.buffer:
             self.releasing[vertex] = None
         return end in self._traffic.buffer or not end.vertex.closed
@@ -576,14 +417,9 @@ class Closing:
             self.with_broken_streams.add(generation)
         self.retire(vertex)
         self._traffic.loop.set_rule(vertex.tag, None)
-        if isinstance(action, Deliver):
-            self._allow_for_a_repair(vertex)
         for hop in vertex.live_hops():
             self._traffic.send(hop.node, Close(generation.number, hop.entry, vertex.whole))
             generation.outbound[hop.node] -= 1
-        is_on_a_switch = self._traffic.node not in self._traffic.endpoints
-        if isinstance(action, Resume) and is_on_a_switch and not generation.is_resuming:
-            self.note_resumed(generation, self._traffic.node)
         generation.open_vertices -= 1
         self.changed |= not generation.open_vertices
 
@@ -598,23 +434,11 @@ class Closing:
 
 
 def _is_needed_without_packets(vertex: Vertex) -> bool:
-    """Whether this is an owner that has to confirm its cells, and to serve controllers.
-
-    One with a rank leaves that to the others. There may be hundreds, which would close one after another.
-    """
+    """Whether this is an owner that has to confirm its cells, and to serve controllers."""
     action = vertex.entry.action
-    if not (isinstance(action, Run) and vertex.is_owner) or action.rank or vertex.generation.superseded:
+    if not (isinstance(action, Run) and vertex.is_owner) or action.is_resumed or vertex.generation.superseded:
         return False
     return vertex.holding or not vertex.entry.sources
-
-
-def _delivers_before(first: Vertex, second: Vertex) -> bool:
-    """Whether two entries deliver to the same port, and the first has its earlier packets."""
-    ours, theirs = first.entry.action, second.entry.action
-    if not (isinstance(ours, Deliver) and isinstance(theirs, Deliver)) or ours.port != theirs.port:
-        return False
-    is_same_deployment = first.generation.routes.deployment == second.generation.routes.deployment
-    return is_same_deployment and first.seniority < second.seniority
 
 
 def _resumed_group(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> NoRoute | None:

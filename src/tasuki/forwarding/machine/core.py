@@ -14,7 +14,7 @@ from typing import Any
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
-from tasuki.forwarding.entries import Register, Run
+from tasuki.forwarding.entries import Ingress, Register, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.dead_ends import DeadEnds
@@ -22,7 +22,6 @@ from tasuki.forwarding.machine.generation import Digests, Generation, Vertex
 from tasuki.forwarding.machine.hand_overs import HandOvers
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
-from tasuki.forwarding.machine.overtaking import Overtaking
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, NewCells, Registers
@@ -32,20 +31,16 @@ from tasuki.forwarding.messages import (
     Ahead,
     Bind,
     Broken,
-    Bypass,
     Claim,
     Close,
     Commit,
     Confirm,
     DeadEnd,
     Doubt,
-    Flush,
-    Flushed,
     GenerationMessage,
     Invite,
     Message,
     Order,
-    Overtaken,
     Ping,
     Pong,
     Rebind,
@@ -54,9 +49,7 @@ from tasuki.forwarding.messages import (
     Refuse,
     Repeat,
     Repeated,
-    Resumed,
     Stamp,
-    Stuck,
     Unbind,
     Writes,
 )
@@ -120,11 +113,8 @@ class NodeMachine:
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
         self._standbys = Standbys(self._traffic, self._closing, self._registers)
-        self._overtaking = Overtaking(self._traffic, self._closing)
-        self._dead_ends = DeadEnds(self._traffic, self._closing, self._overtaking)
-        self._rebinding = Rebinding(
-            self._traffic, self._closing, self._standbys, self._overtaking, self._committed
-        )
+        self._dead_ends = DeadEnds(self._traffic, self._closing)
+        self._rebinding = Rebinding(self._traffic, self._closing, self._standbys, self._committed)
         self._hand_overs = HandOvers(
             self._traffic, self._closing, self._registers, self._standbys, self._committed
         )
@@ -141,10 +131,10 @@ class NodeMachine:
             self._closing.receipts.tell_speeds(generation)
 
     def _add_links(self, cabling: Cabling) -> None:
-        self._traffic.endpoints, self._single_homed = cabling.endpoints, cabling.single_homed
+        self._traffic.links.endpoints = cabling.endpoints
         for neighbour, mbps in cabling.mbps.items():
             most_bytes = cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES
-            self._traffic.add_link(neighbour, most_bytes, mbps)
+            self._traffic.links.add(neighbour, most_bytes, mbps)
         if cabling.metadata_budget_bytes != self._budget_bytes:
             self._budget_bytes = cabling.metadata_budget_bytes
             self._traffic.loop.set_budget(self._budget_bytes)
@@ -158,7 +148,6 @@ class NodeMachine:
         generation = self._add(routes)
         self._invite(generation)
         for neighbour in generation.live_neighbours():
-            self._closing.stragglers.repeat(routes.deployment, neighbour)
             self._traffic.send(neighbour, Bind(generation.number))
             if generation.number in self._offered[neighbour]:
                 self._offered[neighbour].remove(generation.number)
@@ -180,11 +169,8 @@ class NodeMachine:
                 self._traffic.send(neighbour, Unbind(number))
             elif generation.has_open_edge(neighbour) or generation.has_promised(neighbour):
                 self._hang_up(neighbour)
-        if generation.admitted and self._name not in self._traffic.endpoints:
+        if generation.admitted and self._name not in self._traffic.links.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
-        self._closing.stragglers.note_removed(generation)
-        if not self._generations_of(generation.routes.deployment):
-            self._closing.stragglers.keep_only(generation.routes.deployment, ())
         generation.runners.clear()
         generation.digests.clear()
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
@@ -201,7 +187,6 @@ class NodeMachine:
         if newest <= (max(known.generations) if known else 0):
             return
         commit = self._committed[deployment] = Commit(deployment, generations, invited)
-        self._closing.stragglers.keep_only(deployment, generations)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted({n for generation in held for n in generation.listeners()}):
@@ -211,7 +196,9 @@ class NodeMachine:
                 for neighbour in generation.recovering:
                     self._dead_ends.give_up(generation, neighbour)
                 self._rebinding.supersede(generation)
-                self._traffic.stop_entering(generation)
+                for vertex in generation.vertices:
+                    if isinstance(vertex.entry.action, Ingress):
+                        self._traffic.open(vertex)
                 self._closing.examine(generation.vertices)
             elif not generation.awake and generation.number in generations:
                 generation.predecessor = max((n for n in generations if n < generation.number), default=None)
@@ -232,13 +219,13 @@ class NodeMachine:
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         """Has an endpoint keep strays. `ports` has its VNIs' deployments, or is None until a config comes."""
-        if self._name in self._traffic.endpoints:
+        if self._name in self._traffic.links.endpoints:
             self._traffic.sort_output()
-            self._traffic.strays.announce(ports)
+            self._traffic.ports.strays.announce(ports)
             for vni in self._uncommitted_vnis().difference(ports or ()):
-                if packets := self._traffic.strays.start_afresh(vni):
-                    self._traffic.count_strays(None, packets)
-            self._traffic.loop.keep_strays(self._traffic.strays.wanted_bytes)
+                if packets := self._traffic.ports.strays.start_afresh(vni):
+                    self._traffic.ports.count_strays(None, packets)
+            self._traffic.loop.keep_strays(self._traffic.ports.strays.wanted_bytes)
 
     def _uncommitted_vnis(self) -> set[int]:
         dormant = (each for each in self._generations.values() if not each.awake)
@@ -247,8 +234,8 @@ class NodeMachine:
     def bar_strays(self, has_other_senders: Callable[[int], bool]) -> None:
         """Keeps out the strays of each VNI whose senders were not checked as they are from now on."""
         self._traffic.sort_output()
-        for vni in filter(has_other_senders, self._traffic.strays.lots):
-            self._traffic.strays.bar(vni)
+        for vni in filter(has_other_senders, self._traffic.ports.strays.lots):
+            self._traffic.ports.strays.bar(vni)
 
     def probe(self, neighbours: frozenset[str]) -> None:
         """Probes these neighbours from now on, and no others."""
@@ -265,7 +252,7 @@ class NodeMachine:
 
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
-        self._traffic.counts.pop(deployment, None)
+        self._traffic.books.counts.pop(deployment, None)
         self._traffic.buffer.forget(deployment)
         self._committed.pop(deployment, None)
 
@@ -275,14 +262,14 @@ class NodeMachine:
         self._registers.keep(())
         for number in list(self._generations):
             self.remove(number)
-        for neighbour in self._traffic.links:
+        for neighbour in self._traffic.links.numbers:
             self._hang_up(neighbour)
         self._committed.clear()
 
     # From neighbours and hosts
 
     def receive_packets(self, neighbour: str, records: Records) -> None:
-        self._traffic.loop.process(self._traffic.links[neighbour], records)
+        self._traffic.loop.process(self._traffic.links.numbers[neighbour], records)
         self.note_traffic(ran=True)
 
     def enter(self, datagrams: Records) -> None:
@@ -291,28 +278,26 @@ class NodeMachine:
 
     def origin_of_cpu_port(self, deployment: str) -> Origin | None:
         """Says which routes a controller's packets would enter."""
-        return self._traffic.origin_of_cpu_port(deployment)
+        return self._traffic.ports.origin_of_cpu_port(deployment)
 
     def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
         """Takes packets from a tenant's controller. Returns False if its CPU port is not here at present."""
-        return self._traffic.enter_by_cpu_port(deployment, frames)
+        return self._traffic.ports.enter_by_cpu_port(deployment, frames)
 
     def sample(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
         """Returns what a deployment's segments have been seen to do here, and starts afresh or stops."""
-        return self._traffic.sample(deployment, goes_on=goes_on)
+        self._traffic.sort_output()
+        return self._traffic.samples.take(deployment, goes_on=goes_on)
 
     def note_traffic(self, *, ran: bool) -> None:
         """Packets have passed through the loop. `ran` says that they may have written to registers."""
-        self._traffic.uncounted = True
-        self._traffic.unstamped |= ran
+        self._traffic.books.uncounted = True
+        self._traffic.books.unstamped |= ran
 
     def receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
             self.commit(message.deployment, message.generations, message.invited)
-        elif isinstance(message, Stuck):
-            if self._closing.stragglers.hear(message):
-                self._closing.examine(self._closing.order_wait_ticks)
         elif isinstance(message, Ping):
             self._traffic.send(neighbour, Pong())
         elif isinstance(message, Pong):
@@ -328,10 +313,6 @@ class NodeMachine:
             self._receive_about_unknown(neighbour, message)
         elif isinstance(message, Claim):
             self._rebinding.claim(generation, message.segment)
-        elif isinstance(message, Resumed):
-            self._closing.note_resumed(generation, message.switch)
-        elif isinstance(message, Bypass):
-            self._overtaking.hear_bypass(generation, message)
         elif isinstance(message, Receipt):
             self._closing.receipts.receive(neighbour, generation, message)
         elif isinstance(message, Repeat | Repeated | Broken | Ahead):
@@ -349,9 +330,7 @@ class NodeMachine:
             self._receive_from_live(neighbour, generation, message)
 
     def _receive_from_live(self, neighbour: str, generation: Generation, message: GenerationMessage) -> None:
-        if isinstance(message, Flush | Flushed | Overtaken):
-            self._overtaking.receive(neighbour, generation, message)
-        elif isinstance(message, DeadEnd):
+        if isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
@@ -370,20 +349,18 @@ class NodeMachine:
         elif vertex := self._route_of_writes(neighbour, generation, message):
             self._hand_overs.receive_repeated(vertex, message)
 
-    def end_session(self, neighbour: str, *, has_left: bool = False) -> None:
-        """The session has died, or could not be opened. A neighbour that `has_left` takes no backup."""
+    def end_session(self, neighbour: str) -> None:
+        """The session has died, or could not be opened."""
         self._traffic.sort_output()
-        self._traffic.loop.forget_markers(self._traffic.links[neighbour])
+        self._traffic.loop.forget_markers(self._traffic.links.numbers[neighbour])
         self._offered.pop(neighbour, None)
         for generation in self._generations.values():
-            if not (has_left or neighbour in self._single_homed):
-                self._overtaking.lose_source(generation, neighbour)
             self._rebinding.lose(generation, neighbour)
             self._needs_retry |= neighbour in generation.recovering
         self._closing.changed |= self._probes.end_session(neighbour)
         self._needs_retry |= neighbour in self._probes.neighbours
         self._awaited = None
-        self._traffic.take_backups(neighbour)
+        self._traffic.groups.take_backups(neighbour, self._traffic.vertices)
         self._closing.examine(self._closing.behind_packets)
 
     def retry(self) -> None:
@@ -392,18 +369,17 @@ class NodeMachine:
             self._rebinding.recall(generation)
             self._hand_overs.ask_again(generation)
         self._probes.ping()
-        if self._traffic.strays.are_ageing:
+        if self._traffic.ports.strays.are_ageing:
             former_users = self.former_users()
-            self._traffic.age_strays()
+            self._traffic.ports.age_strays()
             self._closing.changed |= self.former_users() != former_users
         self._awaited, self._needs_retry = None, False
 
     def tick(self) -> None:
         """To be called every few tens of milliseconds while `needs_tick`. Safety never depends on it."""
         self._closing.account()
-        self._traffic.unstamped = False
+        self._traffic.books.unstamped = False
         self._closing.tick()
-        self._overtaking.tick()
         self._dead_ends.tick()
         for generation in self._generations.values():
             self._standbys.announce(generation)
@@ -438,7 +414,7 @@ class NodeMachine:
     def advance(self) -> list[Notice]:
         traffic, closing = self._traffic, self._closing
         traffic.sort_output()
-        for vertex in traffic.deferring:
+        for vertex in traffic.holds.deferring:
             if vertex not in closing.to_examine:
                 closing.releasing[vertex] = None
         if self.settled:
@@ -446,7 +422,7 @@ class NodeMachine:
         # The ports of an invitation are guarded only once its notice has been acted on.
         if self._has_opened_ports and not self._notices:
             self._has_opened_ports = False
-            traffic.enter_strays()
+            traffic.ports.enter_strays()
         while traffic.to_claim:
             generation, segment = traffic.to_claim.pop()
             if closing.may_claim(generation, segment):
@@ -455,28 +431,31 @@ class NodeMachine:
         if closing.to_examine or traffic.buffer.news or closing.receipts.stirred:
             self._standbys.review(list(closing.to_examine))
             closing.settle()
-            self._overtaking.retry_flushes()
             self._awaited = None
         notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
-        self._notices, traffic.for_hosts, closing.changed = [], [], False
+        self._notices, closing.changed = [], False
+        traffic.for_hosts.clear()
         return notices
 
     @property
     def waiting(self) -> Mapping[str, Outbox]:
         """The neighbours for which something waits."""
-        return self._traffic.waiting
+        return self._traffic.links.waiting
 
     def take(
         self, neighbour: str, packet_credit_bytes: float, link_credit_bytes: float = math.inf
     ) -> list[Batch | Message]:
         """What to send now. With no credit, only messages that are ahead of their deployment's packets."""
-        outbox = self._traffic.outboxes[neighbour]
-        items, link = outbox.take(packet_credit_bytes, link_credit_bytes), self._traffic.links[neighbour]
+        outbox = self._traffic.links.outboxes[neighbour]
+        items, link = (
+            outbox.take(packet_credit_bytes, link_credit_bytes),
+            self._traffic.links.numbers[neighbour],
+        )
         for index, item in enumerate(items):
             if isinstance(item, Batch):
                 items[index] = Batch(self._traffic.loop.with_markers(link, *item), item.origins)
         if not outbox:
-            self._traffic.waiting.pop(neighbour, None)
+            self._traffic.links.waiting.pop(neighbour, None)
         if items and self._closing.behind_packets:
             self._closing.examine(self._closing.behind_packets)
         return items
@@ -488,17 +467,17 @@ class NodeMachine:
 
     def count_excess(self, neighbour: str, origins: bytes) -> None:
         """Packets beyond their demand have been taken out of a link's outlet, and dropped."""
-        self._traffic.count_unsent(neighbour, Batch(b"", origins), "over_demand")
+        self._traffic.books.count_unsent(neighbour, Batch(b"", origins), "over_demand")
 
     @property
     def link_numbers(self) -> Mapping[str, int]:
         """Each neighbour's link, which is also the number of its outlet."""
-        return self._traffic.links
+        return self._traffic.links.numbers
 
     @property
     def deliveries(self) -> Mapping[int, Port]:
         """The outlets whose packets are counted as delivered, and need only be sent to a port's host."""
-        return self._traffic.deliveries
+        return self._traffic.rules.deliveries
 
     @property
     def holds_registers(self) -> bool:
@@ -529,28 +508,25 @@ class NodeMachine:
 
     @property
     def needs_retry(self) -> bool:
-        if self._needs_retry or self._traffic.strays.are_ageing:
+        if self._needs_retry or self._traffic.ports.strays.are_ageing:
             return True
         return any(map(Generation.streams_to_repeat, self._closing.with_broken_streams))
 
     @property
     def needs_tick(self) -> bool:
         return bool(
-            self._closing.order_wait_ticks
-            or self._closing.resume_wait_ticks
+            self._closing.waits.needs_tick
             or self._closing.waking_ticks
             or self._closing.receipts.needs_tick
-            or self._overtaking.needs_tick
             or self._dead_ends.needs_tick
-            or self._closing.stragglers.needs_tick(self._closing.behind_packets)
             or any(self._closing.firm_refusal_ticks.values())
-            or (self._traffic.unstamped and self._registers)
+            or (self._traffic.books.unstamped and self._registers)
         )
 
     @property
     def counts_moved(self) -> bool:
         """Whether `counts` may have changed since it was last called."""
-        return self._traffic.uncounted
+        return self._traffic.books.uncounted
 
     @property
     def awaited(self) -> frozenset[str]:
@@ -561,8 +537,8 @@ class NodeMachine:
 
     def progress(self) -> dict[int, Progress]:
         self._closing.account()
-        in_line = self._closing.in_line_at_an_entrance()
-        return {number: generation.progress(in_line) for number, generation in self._generations.items()}
+        has_successor = self._traffic.ports.has_successor
+        return {number: each.progress(has_successor) for number, each in self._generations.items()}
 
     def probed(self) -> dict[str, bool]:
         return dict(self._probes.outcomes)
@@ -572,22 +548,22 @@ class NodeMachine:
 
     def counts(self) -> dict[str, dict[str, int]]:
         self._closing.account()
-        self._traffic.uncounted = False
-        return {deployment: dict(counts) for deployment, counts in self._traffic.counts.items()}
+        self._traffic.books.uncounted = False
+        return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
 
     def strays(self) -> dict[int, int]:
-        return self._traffic.strays.uncounted()
+        return self._traffic.ports.strays.uncounted()
 
     def former_users(self) -> dict[int, str]:
-        return self._traffic.former_users()
+        return self._traffic.ports.former_users()
 
     @property
     def stray_arrivals(self) -> int:
-        return self._traffic.strays.arrivals
+        return self._traffic.ports.strays.arrivals
 
     def count_outside(self, deployment: str, reason: str, packets: int) -> None:
         """For drops before a packet has entered a generation, or after it has left."""
-        self._traffic.counts[deployment][reason] += packets
+        self._traffic.books.counts[deployment][reason] += packets
 
     def routes_by_vni(self) -> dict[int, NodeRoutes]:
         """Returns the newest installed routes that have each of this endpoint's ports."""
@@ -620,8 +596,8 @@ class NodeMachine:
 
     def deferred_bytes(self) -> dict[str, int]:
         """Returns what is held for each deployment that has packets waiting for processor time."""
-        deployments = {vertex.generation.routes.deployment for vertex in self._traffic.deferring}
-        return {deployment: self._traffic.held_bytes[deployment] for deployment in deployments}
+        deployments = {vertex.generation.routes.deployment for vertex in self._traffic.holds.deferring}
+        return {deployment: self._traffic.holds.size_bytes[deployment] for deployment in deployments}
 
     def open_segments(self) -> set[str]:
         return {
@@ -679,7 +655,7 @@ class NodeMachine:
         return [g for g in self._generations.values() if g.routes.deployment == deployment]
 
     def _add(self, routes: NodeRoutes) -> Generation:
-        check_routes(routes, self._name, self._traffic.links, self._traffic.vertices)
+        check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)
         generation = Generation(routes, routes.first_tags.get(self._name, 0))
         self._bind_segments(generation)
         self._generations[generation.number] = generation
@@ -708,10 +684,9 @@ class NodeMachine:
         for neighbour in sorted(generation.unbound - generation.dead):
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.give_up(neighbour)
-        for vertex in generation.vertices:
-            self._overtaking.review(vertex)  # It may have to begin on a backup.
+        generation.has_invited = bool(self._committed[generation.routes.deployment].invited)
         self._closing.wake(generation, self._generations)
-        self._has_opened_ports |= bool(self._traffic.strays.lots)
+        self._has_opened_ports |= bool(self._traffic.ports.strays.lots)
 
     # Invitations
 
@@ -728,9 +703,9 @@ class NodeMachine:
         routes, number = invite.routes, invite.generation
         if number in self._generations or not self._invitations.stands(number):
             return False
-        if routes.generation != number or routes.bindings or self._name not in self._traffic.endpoints:
+        if routes.generation != number or routes.bindings or self._name not in self._traffic.links.endpoints:
             raise InputError(f"{neighbour} sent an invitation that is for no endpoint of that generation.")
-        check_routes(routes, self._name, self._traffic.links, used_tags=())
+        check_routes(routes, self._name, self._traffic.links.numbers, used_tags=())
         known = self._committed.get(routes.deployment)
         rivals = sharing_tags(self._name, routes, self._generations.values())
         return number >= max([*rivals, *(known.generations if known else ())], default=0)
@@ -739,12 +714,11 @@ class NodeMachine:
         for dropped in sharing_tags(self._name, routes, self._generations.values()):
             self.remove(dropped)
         generation = self._add(routes)
-        generation.is_by_invitation = True
         self._invitations.accepted.add(generation.number)
         self._notices.append(Invited(generation.number))
         for port in routes.ports:
-            if packets := self._traffic.strays.unclaimed.pop(port.vni, 0):
-                self._traffic.count_strays(routes.deployment, packets)
+            if packets := self._traffic.ports.strays.unclaimed.pop(port.vni, 0):
+                self._traffic.ports.count_strays(routes.deployment, packets)
         for neighbour in generation.neighbours:
             generation.start_down(neighbour)
         generation.unbound.clear()
@@ -779,8 +753,6 @@ class NodeMachine:
         phase = generation.phase
         if isinstance(message, Bind):
             generation.unbound.discard(neighbour)
-            # It may have held nothing of this deployment when it was first told.
-            self._closing.stragglers.repeat(generation.routes.deployment, neighbour)
         elif isinstance(message, Unbind):
             self._rebinding.give_up(generation, neighbour)
         elif not generation.outbound[neighbour]:

@@ -13,7 +13,6 @@ and does not begin for a neighbour that has merely restarted.
 from tasuki.forwarding.entries import TO_STANDBY, Hop, Ingress
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.machine.overtaking import Overtaking
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import DeadEnd
 
@@ -22,10 +21,9 @@ NEW_ROUTES_WAIT_TICKS = 80
 
 
 class DeadEnds:
-    def __init__(self, traffic: Traffic, closing: Closing, overtaking: Overtaking) -> None:
+    def __init__(self, traffic: Traffic, closing: Closing) -> None:
         self._traffic = traffic
         self._closing = closing
-        self._overtaking = overtaking
         self._ticks_left: dict[Vertex, int] = {}
 
     @property
@@ -48,7 +46,7 @@ class DeadEnds:
                 continue
             if isinstance(vertex.entry.action, Ingress):
                 vertex.is_a_dead_end, self._ticks_left[vertex] = True, NEW_ROUTES_WAIT_TICKS
-                self._hold(vertex, frozenset(vertex.entry.groups))
+                self._hold(vertex, is_held_back=True)
             else:
                 self._tell_sources(vertex)
 
@@ -59,11 +57,10 @@ class DeadEnds:
                 del self._ticks_left[vertex]
             elif left == 1:
                 del self._ticks_left[vertex]
-                self._hold(vertex, frozenset())
+                self._hold(vertex, is_held_back=False)
 
-    def _hold(self, entrance: Vertex, groups: frozenset[int]) -> None:
-        entrance.left_to_a_resume = groups
-        self._overtaking.review(entrance)
+    def _hold(self, entrance: Vertex, *, is_held_back: bool) -> None:
+        entrance.is_held_back = is_held_back
         self._traffic.open(entrance)
         self._closing.examine([entrance])
         self._closing.changed = True
@@ -86,6 +83,9 @@ def _hops_without_a_way(vertex: Vertex) -> list[Hop]:
 
 
 def _hops_in_use(vertex: Vertex) -> list[Hop]:
-    """Lists each group's first live hop, even if that refuses."""
-    firsts = (next(filter(vertex.is_live, hops), None) for hops in vertex.entry.groups.values())
+    """Lists each group's hop, or its first live one if that refuses."""
+    firsts = (
+        vertex.next_hop(group) or next(filter(vertex.is_live, hops), None)
+        for group, hops in vertex.entry.groups.items()
+    )
     return [hop for hop in firsts if hop]

@@ -3,10 +3,11 @@
 import enum
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
+from tasuki.fabric import Port
 from tasuki.forwarding.entries import (
     TO_STANDBY,
     UNRUN,
@@ -22,7 +23,7 @@ from tasuki.forwarding.entries import (
     Run,
 )
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.messages import Bypass, Refuse, Stamp
+from tasuki.forwarding.messages import Refuse, Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
 from tasuki.p4 import is_added
@@ -102,17 +103,15 @@ class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`.
 
     A `Run` that `lacks_cells` buffers its packets, until it has them or a later generation takes over.
-    One that `gives_way` buffers them for a later generation, which runs them behind earlier ones.
+    An `Ingress` that `has_backlog` buffers them behind older ones of its port. See `traffic/ports.py`.
     At both ends of a hand-over, `attempt` is the last repetition of it that is over. On a route of register
     writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
     An end of one `is_waking` while a break may be due to its own node's standstill.
     A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
     `run_s` was at its first turn since.
 
-    For `overtaking.py`, `sent_to` has the packets that each link has taken or queues, and `received_from` the
-    neighbours that they came from. The first of its `gated_packets` may be `overtaken_at_gate`.
-    Groups that are `flushing` wait to change their hop, and those `left_to_a_resume` send no more.
-    It `was_resumed` once a later generation has taken some of its packets. See `dead_ends.py` too.
+    `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
+    the hop that each ordered group has last chosen. An `Ingress` at a dead end `is_held_back`.
     """
 
     __slots__ = (
@@ -122,13 +121,11 @@ class Vertex:
         "bytes_per_s_beyond",
         "closed",
         "deferred_from_s",
-        "entered_in",
         "entry",
-        "flushing",
         "gate",
         "gated_packets",
         "generation",
-        "gives_way",
+        "has_backlog",
         "has_refused",
         "has_softened",
         "held",
@@ -136,22 +133,19 @@ class Vertex:
         "hops_in_use",
         "index",
         "is_a_dead_end",
+        "is_held_back",
         "is_owner",
         "is_waking",
         "lacks_cells",
-        "left_to_a_resume",
-        "overtaken_at_gate",
         "received_from",
         "registers",
         "runner",
-        "seniority",
         "sent_stamps",
         "sent_to",
         "sources",
         "tag",
         "vni",
         "was_broken",
-        "was_resumed",
         "whole",
     )
 
@@ -163,21 +157,17 @@ class Vertex:
         action = entry.action
         self.registers = _registers_of(action, generation.routes)
         self.is_owner = isinstance(action, Run) and not action.standby and bool(self.registers)
-        # Of two entries that one flow's packets reach, the one with the lower gets the earlier packets.
-        self.seniority = (*(action.rank if isinstance(action, Run | Deliver) else ()), generation.number)
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
         self.gate: Gate | None = None
-        self.gated_packets = self.overtaken_at_gate = 0
+        self.gated_packets = 0
         self.holding = False
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
-        self.lacks_cells = self.gives_way = False
+        self.lacks_cells = self.has_backlog = False
         self.hops_in_use: dict[int, Hop] = {}
-        self.flushing: frozenset[int] = _NONE
-        self.left_to_a_resume: frozenset[int] = _NONE
-        self.was_resumed = self.is_a_dead_end = False
-        self.sent_to: dict[str, int] = {}
+        self.is_a_dead_end = self.is_held_back = False
+        self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
         self.attempt = 0
         self.sent_stamps: tuple[Stamp, ...] = ()
@@ -187,12 +177,18 @@ class Vertex:
         self.whole = self.was_broken = self.is_waking = False
         self.closed = False
         self.has_refused = self.has_softened = False
-        # The VNI by which its packets came, if it is an `Ingress`, or resumes what one has buffered.
-        self.vni: int | None = None
-        self.entered_in = generation.number  # For such a `Resume`, it is the generation of that `Ingress`.
-        if isinstance(entry.action, Ingress):
-            ports = (port for port in generation.routes.ports if port.port == entry.action.port)
-            self.vni = next((port.vni for port in ports if not port.is_cpu), None)
+        self.vni = self.port.vni if isinstance(action, Ingress) and not self.port.is_cpu else None
+
+    @property
+    def port(self) -> Port:
+        """That of an `Ingress` or a `Deliver`."""
+        number = cast(Ingress | Deliver, self.entry.action).port
+        return next(port for port in self.generation.routes.ports if port.port == number)
+
+    @property
+    def entrance_key(self) -> int | str:
+        """The VNI of an `Ingress`, or for a CPU port, which has none, its deployment."""
+        return self.generation.routes.deployment if self.vni is None else self.vni
 
     @property
     def is_open(self) -> bool:
@@ -209,10 +205,6 @@ class Vertex:
         if isinstance(self.entry.action, Ingress):
             return not self.generation.superseded
         return bool(self.sources)
-
-    @property
-    def buffers_unrun(self) -> bool:
-        return self.lacks_cells or self.gives_way
 
     @property
     def is_broken(self) -> bool:
@@ -264,10 +256,6 @@ class Vertex:
         """Those whose packets have a register ahead."""
         return self.generation.routes.ordered_groups.get(self.index, ())
 
-    def hop_in_use(self, group: int) -> Hop | None:
-        """The hop that the last packets of an ordered group have taken, or would have."""
-        return self.hops_in_use.get(group) or next(iter(self.entry.groups.get(group, ())), None)
-
     def waits(self, group: int) -> bool:
         """Whether a group with no hops buffers its packets."""
         return (self.index, group) in self.generation.routes.waits
@@ -288,10 +276,16 @@ class Vertex:
 
         A soft refusal counts only if some other hop does not refuse. Otherwise to wait would save no packet.
         Nor does it if the hop has a twin: its earlier packets have met every segment, and no wait helps them.
+
+        With a register ahead, a backup is kept for as long as it works. A better hop that has returned could
+        be faster, and the packets on the backup would be lost as overtaken.
         """
-        if group in self.left_to_a_resume:
+        if self.is_held_back:
             return None
         live, refused = list(filter(self.is_live, self.entry.groups.get(group, ()))), self.generation.refused
+        kept = self.hops_in_use.get(group)
+        if kept and kept in live and kept not in refused and kept.node in self.sent_to:
+            return kept
         if not live or live[0] not in refused:
             return next(iter(live), None)
         refusal, willing = refused[live[0]], [hop for hop in live if hop not in refused]
@@ -331,11 +325,23 @@ class Vertex:
                 groups.append(group)
         return bool(groups) and not any(self.next_hop(group) or self.drops(group) for group in groups)
 
+    @property
+    def buffers_all(self) -> bool:
+        """Whether none of its groups would send a packet on, or drop it."""
+        return not any(self.next_hop(group) or self.drops(group) for group in self.entry.groups)
+
     def is_live(self, hop: Hop) -> bool:
         """Whether this entry may send to a hop now."""
         generation = self.generation
         has_missed_writes = self.entry.watched and hop.node in generation.restored
         return hop.node not in generation.dead and not has_missed_writes
+
+
+def _stuck_at(vertex: Vertex, group: int) -> tuple[int, int] | None:
+    """Names a place of buffered packets for the leader, unless they have a hop and only wait their turn."""
+    if group == UNRUN and isinstance(vertex.entry.action, Ingress):
+        return (vertex.index, 0) if vertex.buffers_all else None
+    return None if vertex.is_open and vertex.next_hop(group) else (vertex.index, group)
 
 
 class Generation:
@@ -346,8 +352,7 @@ class Generation:
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
     from an earlier holder did not arrive whole, and `broken_standby_streams` each one from its owner.
     `refused` has the hops that want no packets for now, with what they have said.
-    `bypasses` has the last attempt that was heard of each, by its node and serial.
-    `resumed` has the switches that are known to have sent their buffered packets on.
+    It `has_invited` if it was committed without some endpoint.
     `ahead` has the stamps that owners have flooded, `announced` those that this node has flooded since its
     routes last changed, and `behind` the registers of which it is the standby and lacks that stamp.
     `gates` are by register, and `senders_of_writes` has the entries of their routes by their next hop.
@@ -366,17 +371,14 @@ class Generation:
         self.restored: dict[str, int] = {}
         self.claimed: set[int] = set()
         self.unjoined: set[str] = set()
-        self.hops_beyond = dict(routes.hops_beyond)
-        self.bypasses: dict[tuple[str, int], Bypass] = {}
         self.refused: dict[Hop, Refuse] = {}
-        self.resumed: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
         self.unbound = set(self.neighbours)
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
-        self.awake = self.superseded = self.is_doubted = self.is_by_invitation = False
+        self.awake = self.superseded = self.is_doubted = self.has_invited = False
         self.balance = 0
         self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()
@@ -418,9 +420,9 @@ class Generation:
             return Phase.SUPERSEDED if self.vertices else Phase.CLOSED
         return Phase.AWAKE
 
-    def progress(self, in_line: Container[tuple[Vertex, int]] = ()) -> Progress:
-        """The places `in_line` are not reported."""
-        stuck = (place for place in self.buffered if (self.vertices[place[0]], place[1]) not in in_line)
+    def progress(self, has_successor: Callable[[Vertex], bool]) -> Progress:
+        """The packets of an `Ingress` that `has_successor` need no leader, and are not reported."""
+        places = ((self.vertices[index], group) for index, group in self.buffered)
         return Progress(
             self.phase,
             frozenset(self.cut),
@@ -428,7 +430,7 @@ class Generation:
             frozenset(self.took_over),
             frozenset(each.id for vertex in self.vertices if vertex.lacks_cells for each in vertex.registers),
             dict(self.admitted),
-            frozenset(place for place in stuck if not self._is_moving(*place)),
+            frozenset(filter(None, (_stuck_at(*place) for place in places if not has_successor(place[0])))),
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
             confirmed=frozenset(self.confirmed),
@@ -452,24 +454,6 @@ class Generation:
 
     def streams_to_repeat(self) -> list[Vertex]:
         return [*self.hand_overs_to_repeat(), *self.standby_streams_to_follow()]
-
-    @property
-    def is_resuming(self) -> bool:
-        """Whether any `Resume` here may yet send packets along its route, or has some that ports await."""
-        for vertex in self.vertices:
-            if not isinstance(vertex.entry.action, Resume):
-                continue
-            if vertex.entry.groups.get(0) and not vertex.closed:
-                return True
-            is_awaited = vertex.index in self.routes.awaited_resumes
-            if is_awaited and (not vertex.closed or (vertex.index, 0) in self.buffered):
-                return True
-        return False
-
-    def _is_moving(self, index: int, group: int) -> bool:
-        """Whether buffered packets have a hop, and only wait their turn. Those need no leader."""
-        vertex = self.vertices[index]
-        return vertex.is_open and vertex.next_hop(group) is not None
 
     def live_neighbours(self) -> list[str]:
         return [neighbour for neighbour in self.neighbours if neighbour not in self.dead]
@@ -548,9 +532,6 @@ class Generation:
             yield from +self.inbound
         elif self.awake:
             yield from (hop.node for hop in self.refused if hop.node not in self.dead)
-            for index, _ in self.buffered:  # If their source takes a backup, they are overtaken.
-                if (vertex := self.vertices[index]).ordered_groups:
-                    yield from vertex.received_from.intersection(vertex.sources) - self.dead
             if self.is_doubted:
                 yield from +self.outbound
         if self.awake and not self.superseded:

@@ -14,8 +14,8 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Stuck, Writes
-from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, split_origin
+from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
+from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, RELEASED, Loop, split_origin
 
 NO_DEPLOYMENT = ""
 # About what Python needs to keep an item, besides its contents.
@@ -43,6 +43,13 @@ class Batch(NamedTuple):
 
     def tags(self) -> Iterator[int]:
         return (split_origin(each)[1] for each in memoryview(self.origins).cast("Q"))
+
+    def pieces(self, loop: Loop, most_bytes: int = PIECE_BYTES) -> list["Batch"]:
+        return [Batch(*piece) for piece in loop.divide(*self, most_bytes)]
+
+    def put_back(self, loop: Loop) -> None:
+        """Gives the packets to the loop again, with all that their origins say of them."""
+        loop.process(RELEASED, loop.with_markers(RELEASED, *self))
 
 
 class Share(NamedTuple):
@@ -104,15 +111,13 @@ class Outbox:
         self._queues = {NO_DEPLOYMENT: _Queue()}  # It comes first, so that nothing overtakes its messages.
         self._pieces_by_tag: Counter[int] = Counter()
         self._deployments: dict[int, str] = {}
-        # By tag and group, how many of the first pieces later packets may have passed on another way.
-        self._overtaken: Counter[tuple[int, int]] = Counter()
 
     def __len__(self) -> int:
         return self._count
 
     def put(self, deployment: str, item: Batch | Message, share: Share = NO_SHARE) -> None:
         """A message stays behind the others of its generation, even once it is not known whose that is."""
-        if not isinstance(item, Batch | Commit | Stuck | Ping | Pong):
+        if not isinstance(item, Batch | Commit | Ping | Pong):
             if deployment == NO_DEPLOYMENT:
                 deployment = self._deployments.get(item.generation, deployment)
             self._deployments[item.generation] = deployment
@@ -130,14 +135,11 @@ class Outbox:
         while queue := self._next_queue(packet_credit_bytes - spent_bytes, link_credit_bytes - spent_bytes):
             taken.append(item := queue.items.popleft())
             self._count_in(queue, item, -1)
-            if self._overtaken and isinstance(item, Batch):
-                self.was_overtaken(item)
             if size_bytes := _charged_bytes(item):
                 spent_bytes += size_bytes
                 self._charge(queue, size_bytes)
         if not self._count:
             self._queues, self._deployments, self._turn = {NO_DEPLOYMENT: _Queue()}, {}, 0
-            self._overtaken.clear()
         return taken
 
     def shed(self, keep_bytes: float) -> list[Batch]:
@@ -165,18 +167,6 @@ class Outbox:
 
     def holds_packets_of(self, tag: int) -> bool:
         return self._pieces_by_tag[tag] > 0
-
-    def note_overtaken(self, tag: int, group: int) -> None:
-        """Marks the pieces of a group that wait now."""
-        if self.holds_packets_of(tag):
-            self._overtaken[tag, group] = sum(piece.place == (tag, group) for piece in self.pieces())
-
-    def was_overtaken(self, piece: Batch) -> bool:
-        """Says whether a piece that leaves is marked. To be asked once of each, oldest first."""
-        if not self._overtaken[piece.place]:
-            return False
-        self._overtaken[piece.place] -= 1
-        return True
 
     def _next_queue(self, packet_credit_bytes: float, link_credit_bytes: float) -> _Queue | None:
         ready = []

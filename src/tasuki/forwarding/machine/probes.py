@@ -21,7 +21,7 @@ class Probes:
 
     def follow(self, neighbours: Collection[str]) -> None:
         """Takes the leader's list, which replaces the last."""
-        self.neighbours = frozenset(self._traffic.links.keys() & neighbours)
+        self.neighbours = frozenset(self._traffic.links.numbers.keys() & neighbours)
         self.outcomes = {name: each for name, each in self.outcomes.items() if name in self.neighbours}
         self._pinged &= self.neighbours
         self.ping()

@@ -28,7 +28,6 @@ from collections.abc import Mapping
 from tasuki.forwarding.entries import UNRUN, Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
-from tasuki.forwarding.machine.overtaking import Overtaking
 from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import (
@@ -41,7 +40,6 @@ from tasuki.forwarding.messages import (
     Rebind,
     Recall,
     Refuse,
-    Resumed,
     Unbind,
 )
 
@@ -52,14 +50,12 @@ class Rebinding:
         traffic: Traffic,
         closing: Closing,
         standbys: Standbys,
-        overtaking: Overtaking,
         commits: Mapping[str, Commit],
     ) -> None:
         """`commits` has the newest that the node knows, by deployment."""
         self._traffic = traffic
         self._closing = closing
         self._standbys = standbys
-        self._overtaking = overtaking
         self._commits = commits
 
     def lose(self, generation: Generation, neighbour: str) -> None:
@@ -131,9 +127,8 @@ class Rebinding:
         for neighbour in generation.listeners():
             self._traffic.send(neighbour, Claim(generation.number, segment))
         for vertex in generation.vertices:
-            is_left_to_a_resume = vertex.gives_way or vertex.was_resumed or not vertex.is_open
-            if vertex.is_deposed and (vertex.index, UNRUN) in generation.buffered and not is_left_to_a_resume:
-                self._traffic.hold_again(vertex)  # They go to the standby ahead of later ones.
+            if vertex.is_deposed and vertex.is_open and (vertex.index, UNRUN) in generation.buffered:
+                self._traffic.holds.hold_again(vertex)  # They go to the standby ahead of later ones.
         self._refresh(generation)
 
     def hear_refusal(self, generation: Generation, neighbour: str, refusal: Refuse) -> None:
@@ -153,18 +148,12 @@ class Rebinding:
 
     def _promise(self, generation: Generation, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
-        self._closing.stragglers.repeat(generation.routes.deployment, neighbour)  # A commit starts owners.
         if commit := self._commits.get(generation.routes.deployment):
             self._traffic.send(neighbour, commit)
         for segment in sorted(generation.claimed):
             self._traffic.send(neighbour, Claim(generation.number, segment))
         for register, stamp in sorted(generation.ahead.items()):
             self._traffic.send(neighbour, Ahead(generation.number, register, stamp))
-        for switch in sorted(generation.resumed):
-            self._traffic.send(neighbour, Resumed(generation.number, switch))
-        for bypass in generation.bypasses.values():
-            if bypass.lost.node == neighbour:
-                self._traffic.send(neighbour, bypass)
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:
@@ -187,9 +176,9 @@ class Rebinding:
 
     def _refresh(self, generation: Generation) -> None:
         """Brings the packet loop's rules up to date, and has every entry examined."""
+        self._closing.account()  # An ordered group's hop depends on where it has sent packets.
         for vertex in generation.vertices:
             if vertex.is_open:
-                self._overtaking.review(vertex)
                 self._traffic.open(vertex)
         self._closing.examine(generation.vertices)
         self._closing.changed = True

@@ -71,7 +71,7 @@ class Receipts:
 
     def _bytes_per_s(self, vertex: Vertex) -> float:
         """Returns the speed of the slowest link between an entry and the standby."""
-        next_links = [self._traffic.bytes_per_s(hop.node) for hop in vertex.hops()]
+        next_links = [self._traffic.links.bytes_per_s(hop.node) for hop in vertex.hops()]
         return min([*next_links, vertex.bytes_per_s_beyond])
 
     def receive(self, neighbour: str, generation: Generation, receipt: Receipt) -> None:

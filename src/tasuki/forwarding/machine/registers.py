@@ -175,7 +175,7 @@ class Registers:
         for user in self._arrays[register_id].users if register_id in self._arrays else ():
             is_late = user.deferred_from_s is not None or (user.gate and user.gate.is_overdue)
             is_waiting = user.holding and not is_late
-            is_running = user.is_open and not (is_waiting or user.is_deposed or user.buffers_unrun)
+            is_running = user.is_open and not (is_waiting or user.is_deposed or user.lacks_cells)
             if is_running and user.generation.number == generation and isinstance(user.entry.action, Run):
                 return user
         return None

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-from tasuki.forwarding import BY_GROUP, TO_STANDBY, Action, Deliver, Entry, Forward, Hop, Ingress, Run
+from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.paths import Path
 
@@ -130,23 +130,12 @@ class Graph:
             for successor in _successors(vertex.groups):
                 sources[successor].append(vertex.node)
         entries: dict[str, list[Entry]] = defaultdict(list)
-        to_ports: list[int | None] = []
         for vertex, senders in zip(self.vertices, sources, strict=True):
-            to_ports.append(to_port := _to_port(vertex, to_ports))
             groups = {
                 port: tuple([hops[number] for number in next_hops]) for port, next_hops in vertex.groups
             }
-            entries[vertex.node].append(Entry(vertex.action, groups, tuple(senders), vertex.watched, to_port))
+            entries[vertex.node].append(Entry(vertex.action, groups, tuple(senders), vertex.watched))
         return {node: tuple(rows) for node, rows in entries.items()}
-
-
-def _to_port(vertex: Vertex, of_earlier: list[int | None]) -> int | None:
-    if isinstance(vertex.action, Deliver):
-        return vertex.action.port
-    for _, next_hops in vertex.groups:
-        if next_hops and (port := of_earlier[next_hops[0]]) not in (None, BY_GROUP):
-            return BY_GROUP if isinstance(vertex.action, Run) else port
-    return None
 
 
 def _successors(groups: NextHopGroups) -> Iterable[int]:

@@ -1,16 +1,16 @@
 """Routes for the packets that are buffered where an earlier generation has no route.
 
-Those that waited on a switch are older than others of their flow that may be on their way. So they get
-entries of their own, all the way to their port, which carry their rank. Those entries close behind them, and
-the others of that port, or of that register, wait for that.
+They are older than others of their flow that may be on their way, and would be dropped at a register that
+those had met first. So they get entries of their own as far as their last register. Those entries close
+behind them, and the register's other entries wait for that.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from tasuki.forwarding import TO_STANDBY, Deliver, Rank, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Run
 from tasuki.place.model import PickUp
 from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Pathfinder
@@ -22,12 +22,13 @@ def pick_up(
     draining: frozenset[str],
     endpoints: Mapping[int, str],
     pickups: Iterable[PickUp],
+    stateful_segments: Container[int],
 ) -> None:
     """Adds a route for each pick-up, to an ECMP path or a port.
 
     As far as that it has no backups: if it breaks, packets are buffered again.
     """
-    carrying, copier = graph.carrying_vertices(), _Copier(graph, finder)
+    carrying, copier = graph.carrying_vertices(), _Copier(graph, finder, stateful_segments)
     for pickup in pickups:
         if pickup.goal is None:
             graph.add(pickup.node, pickup.resume)
@@ -37,49 +38,62 @@ def pick_up(
             is_absent = endpoint in finder.view.absent
             goals = [] if is_absent else [graph.add(endpoint, Deliver(pickup.goal.port))]
         else:
-            run = replace(pickup.goal, rank=())
-            goals = [number for number in carrying if graph.vertices[number].action == run]
+            goals = [number for number in carrying if graph.vertices[number].action == pickup.goal]
         next_hops: NextHops = ()
         for goal in sorted(goals, key=lambda goal: finder.view.hops(pickup.node, graph.vertices[goal].node)):
             if path := finder.find_round(pickup.node, graph.vertices[goal].node, draining):
-                next_hops = (graph.follow(path, copier.with_rank(goal, pickup.goal.rank)),)
+                next_hops = (graph.follow(path, copier.copy(goal)),)
                 break
         graph.add(pickup.node, pickup.resume, ((0, next_hops),))
 
 
 class _Copier:
-    """Copies the way from a vertex to the ports. Its backups are shared with all other packets."""
+    """Copies the way from a vertex to its last register. Its backups are shared with all other packets.
 
-    def __init__(self, graph: Graph, finder: Pathfinder) -> None:
-        self._graph, self._finder = graph, finder
-        self._copies: dict[tuple[int, Rank], int] = {}
+    All copies of a stateful `Run` with one action are one entry, which can put their packets in order.
+    """
 
-    def with_rank(self, start: int, rank: Rank) -> int:
-        """Returns the copy of a vertex, or the same one if the switches cannot spare the entries."""
-        originals = self._uncopied(start, rank) if rank else []
-        if not rank or not self._has_room(originals):
-            return start
-        for number in originals:
-            node, action, groups, _ = self._graph.vertices[number]
-            if isinstance(action, Run | Deliver):
-                action = replace(action, rank=rank)
-            copied = []
-            for group, hops in groups:
-                has_copy = hops and group != TO_STANDBY
-                copied.append((group, (self._copies[hops[0], rank], *hops[1:]) if has_copy else hops))
-            self._copies[number, rank] = self._graph.add(node, action, tuple(copied))
-        return self._copies[start, rank]
+    def __init__(self, graph: Graph, finder: Pathfinder, stateful_segments: Container[int]) -> None:
+        self._graph, self._finder, self._stateful_segments = graph, finder, stateful_segments
+        self._copies: dict[int | Run, int] = {}
 
-    def _uncopied(self, start: int, rank: Rank) -> list[int]:
-        """Lists the vertices on the way that have no copy yet, each after those that it leads to."""
-        found, ahead = set(), [start]
+    def copy(self, start: int) -> int:
+        """Returns the copy of a vertex. It is the vertex itself if none is needed, or there is no room."""
+        originals = self._uncopied(start)
+        for number in originals if self._has_room(originals) else ():
+            node, action, groups, *_ = self._graph.vertices[number]
+            copied = tuple((group, self._with_copy(group, hops)) for group, hops in groups)
+            if run := self._stateful_run(number):
+                if run not in self._copies:
+                    self._copies[run] = self._graph.add(node, replace(run, is_resumed=True), copied)
+            else:
+                self._copies[number] = self._graph.add(node, action, copied)
+        return self._copy_of(start)
+
+    def _with_copy(self, group: int, hops: NextHops) -> NextHops:
+        return (self._copy_of(hops[0]), *hops[1:]) if hops and group != TO_STANDBY else hops
+
+    def _copy_of(self, number: int) -> int:
+        return self._copies.get(self._stateful_run(number) or number, number)
+
+    def _stateful_run(self, number: int) -> Run | None:
+        action = self._graph.vertices[number].action
+        return action if isinstance(action, Run) and action.segment in self._stateful_segments else None
+
+    def _uncopied(self, start: int) -> list[int]:
+        """Lists the vertices that lead to a register and have no copy, each after those that it leads to."""
+        onward: dict[int, list[int]] = {}
+        ahead = [start]
         while ahead:
-            number = ahead.pop()
-            if number not in found and (number, rank) not in self._copies:
-                found.add(number)
+            if (number := ahead.pop()) not in onward:
                 groups = self._graph.vertices[number].groups
-                ahead += [hops[0] for group, hops in groups if hops and group != TO_STANDBY]
-        return sorted(found)
+                onward[number] = [hops[0] for group, hops in groups if hops and group != TO_STANDBY]
+                ahead += onward[number]
+        ordered: set[int] = set()
+        for number in sorted(onward):
+            if self._stateful_run(number) or not ordered.isdisjoint(onward[number]):
+                ordered.add(number)
+        return [number for number in sorted(ordered) if self._copy_of(number) == number]
 
     def _has_room(self, originals: Iterable[int]) -> bool:
         """Half stays free, for the routes of register writes and for other deployments."""

@@ -303,7 +303,9 @@ class _Draft:
         alive = self._view.network.without(Outage(outage.nodes, outage.links))
         finder = Pathfinder(alive, self._chain, self._occupancy)
         finder.footprint.update(graph.nodes())
-        pick_up(graph, finder, outage.draining, self._traffic.endpoints, pickups)
+        pick_up(
+            graph, finder, outage.draining, self._traffic.endpoints, pickups, self._chain.stateful_segments
+        )
         unrouted = []
         for found in registers.route_hand_overs(finder, outage.draining, moves):
             if isinstance(found, Stream):

@@ -16,7 +16,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from itertools import chain
 
-from tasuki.forwarding.machine.buffering import MOST_BUFFERED_BYTES
+from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
     RECORD_HEADER,

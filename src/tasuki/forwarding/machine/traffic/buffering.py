@@ -2,21 +2,18 @@
 
 No clock runs here. A node cannot tell whether a packet has a path, so it gives one up only for lack of room,
 or when a leader orders a sweep. With no leader, packets wait for one.
-
-A port's packets can wait at the entries of several generations at once. They form one line all the same,
-since each lot has a `Position` in it, and each place keeps its lots in that order.
 """
 
-import bisect
-import heapq
 from collections import Counter, deque
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch
 
 MOST_BUFFERED_BYTES = 128 << 20
+TURN_BYTES = 2 << 20
+"""How much is moved at once. A node that ran a long hold in one go would fall silent, and be fenced."""
 _TAKEN_FOR_EACH_FREE_BYTE = 4
 
 
@@ -34,20 +31,9 @@ class NoRoute(NamedTuple):
     group: int
 
 
-class Position(NamedTuple):
-    """Packets with a lower one are earlier. `generation` is the last whose `Ingress` has taken them on.
-
-    Those that it had sent, and that a dead link has given back, have a negative `serial`.
-    """
-
-    generation: int
-    serial: int
-
-
 class _Lot(NamedTuple):
     number: int
     batch: Batch
-    position: Position
 
 
 class _Sweep(NamedTuple):
@@ -63,7 +49,7 @@ class PacketBuffer:
     def __init__(self) -> None:
         self.news = False
         self._lots: dict[NoRoute, deque[_Lot]] = {}
-        self._newest_lot = self._serial = 0
+        self._newest_lot = 0
         self._sweeps: dict[str, _Sweep] = {}
         self._bytes: Counter[str] = Counter()
 
@@ -73,25 +59,17 @@ class PacketBuffer:
     def places(self) -> list[NoRoute]:
         return list(self._lots)
 
-    def position(self, end: NoRoute) -> Position:
-        """Says where a place's first packets stand in line."""
-        return self._lots[end][0].position
-
     def places_of(self, vertex: Vertex) -> list[NoRoute]:
         """The groups of an entry at which packets are buffered."""
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
         return [NoRoute(vertex, group) for group in groups]
 
-    def put(self, end: NoRoute, batch: Batch, position: Position | None = None) -> bool:
-        """Says whether there was room. Packets that have waited elsewhere keep their `position`."""
+    def put(self, end: NoRoute, batch: Batch) -> bool:
+        """Says whether there was room."""
         if not self._make_room(end, batch):
             return False
         self._newest_lot += 1
-        lot = _Lot(self._newest_lot, batch, position or self._next_position(end.vertex.entered_in))
-        if position:
-            bisect.insort(self._open(end), lot, key=lambda each: each.position)
-        else:
-            self._open(end).append(lot)
+        self._open(end).append(_Lot(self._newest_lot, batch))
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
@@ -99,30 +77,29 @@ class PacketBuffer:
         if not self.put(end, batch):
             return False
         lots = self._lots[end]
-        number = lots[0].number
-        lots.appendleft(_Lot(number, lots.pop().batch, Position(end.vertex.entered_in, -self._serial)))
+        lots.appendleft(_Lot(lots[0].number, lots.pop().batch))
         return True
 
-    def line_up(self, places: Collection[NoRoute], generation: int) -> None:
-        """Gives these packets to a generation, in the order that they have.
-
-        So whatever comes back of those that it sends is ahead of the rest, wherever that waits.
-        """
-        if all(self.position(place).generation >= generation for place in places):
-            return
-        lots = [(lot, place) for place in places for lot in self._lots[place]]
-        for place in places:
-            self._lots[place].clear()
-        for lot, place in sorted(lots, key=lambda each: each[0].position):
-            self._lots[place].append(_Lot(lot.number, lot.batch, self._next_position(generation)))
-
     def move(self, end: NoRoute, to: NoRoute) -> int:
-        """Says how many packets there were. They gain no time by it, and stay ahead of later ones."""
+        """Puts one place's packets behind another's, and says how many. They gain no time by it."""
         if end not in self._lots:
             return 0
-        lots = self._close(end)
-        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.position))
+        self._open(to).extend(lots := self._close(end))
         return sum(lot.batch.packets for lot in lots)
+
+    def move_ahead(self, end: NoRoute, to: NoRoute) -> int:
+        """The same for packets that are older than all that wait there."""
+        lots = len(self._lots[end])
+        packets = self.move(end, to)
+        self._lots[to].rotate(lots)
+        return packets
+
+    def take_one_turn(self, end: NoRoute) -> list[Batch]:
+        pieces, turn_bytes = [], 0
+        while end in self._lots and turn_bytes < TURN_BYTES:
+            pieces.append(piece := self.take(end))
+            turn_bytes += piece.frame_bytes
+        return pieces
 
     def take(self, end: NoRoute) -> Batch:
         """Some of the packets that have waited longest."""
@@ -159,10 +136,6 @@ class PacketBuffer:
             return False
         self._bytes[deployment] += batch.frame_bytes
         return True
-
-    def _next_position(self, generation: int) -> Position:
-        self._serial += 1
-        return Position(generation, self._serial)
 
     def _open(self, end: NoRoute) -> deque[_Lot]:
         if end not in self._lots:

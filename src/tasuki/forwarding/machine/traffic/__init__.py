@@ -1,0 +1,7 @@
+"""Keeps the packet loop's rules in step with the entries, and sees to what comes out of the loop."""
+
+from tasuki.forwarding.machine.traffic.buffering import NoRoute
+from tasuki.forwarding.machine.traffic.core import Traffic
+from tasuki.forwarding.machine.traffic.notices import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
+
+__all__ = ["Delivery", "Grown", "MayGrow", "NoRoute", "Outgrown", "Rewritten", "TooBig", "Traffic"]

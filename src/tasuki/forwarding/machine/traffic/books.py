@@ -1,0 +1,103 @@
+"""A node's counts for each deployment, and each generation's balance of packets."""
+
+from collections import Counter, defaultdict
+from collections.abc import Container, Mapping
+
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
+from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.packets import Event, Loop
+
+# About what it takes to move a packet.
+_PACKET_S = 5e-8
+
+
+class Books:
+    """`run_s` is how long all segments have run here."""
+
+    def __init__(self, node: str, loop: Loop, links: Links, vertices: Mapping[int, Vertex]) -> None:
+        self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
+        self.uncounted = self.unstamped = False
+        self.run_s = 0.0
+        self._node, self._loop, self._links, self._vertices = node, loop, links, vertices
+
+    def collect(self, deliveries: Container[int]) -> list[Vertex]:
+        """Takes in the loop's counts, and gives the `Run` entries that have run since the last call.
+
+        `deliveries` are the outlets that lead to hosts.
+        """
+        ran = []
+        for tag, event, count in self._loop.take_counts():
+            if event == Event.RAN:
+                ran.append(self._vertices[tag])
+            elif event in (Event.ENTERED, Event.REPLICATED):
+                self.count_in(self._vertices[tag], Event(event).name.lower(), count)
+                self._vertices[tag].generation.recent_work_s += count * _PACKET_S * (event == Event.ENTERED)
+            elif event == Event.RUN_US:
+                self.run_s += count / 1e6
+                self._vertices[tag].generation.run_s += count / 1e6
+                self._vertices[tag].generation.recent_work_s += count / 1e6
+            elif event - Event.DEPARTED in deliveries:
+                self.count_out(tag, "delivered", count)
+            elif event >= Event.DEPARTED:
+                if neighbour := self._links.neighbours.get(event - Event.DEPARTED):
+                    self._count_departures(self._vertices[tag], neighbour, count)
+            elif event >= Event.ARRIVED:
+                if neighbour := self._links.neighbours.get(event - Event.ARRIVED):
+                    self._count_arrivals(self._vertices[tag], neighbour, count)
+            else:
+                self.count_out(tag, Event(event).name.lower(), count)
+        return ran
+
+    def count_in(self, vertex: Vertex, name: str, packets: int) -> None:
+        """Counts packets that have entered, or have been made, at an entry."""
+        self.book(vertex, packets)
+        self.counts[vertex.generation.routes.deployment][name] += packets
+
+    def count_out(self, tag: int, reason: str, packets: int) -> None:
+        """Counts packets that have been delivered or dropped."""
+        self.uncounted = True
+        if (vertex := self._vertices.get(tag)) is None:
+            self.counts[NO_DEPLOYMENT][reason] += packets
+        else:
+            self.book(vertex, -packets)
+            self.counts[vertex.generation.routes.deployment][reason] += packets
+
+    def count_unsent(self, neighbour: str, batch: Batch, reason: str) -> None:
+        """Counts as dropped some packets that had left the loop for a link."""
+        for tag, count in Counter(batch.tags()).items():
+            self.cross(tag, neighbour, -count)
+            self.count_out(tag, reason, count)
+
+    def book(self, vertex: Vertex, packets: int) -> None:
+        """Packets have come into the entry's generation here, or if negative, have left it."""
+        vertex.generation.balance += packets
+        if vertex.admits:
+            vertex.generation.admitted[self._node] += packets
+
+    def move(self, older: Vertex, later: Vertex, packets: int) -> None:
+        """An entry of a later generation has taken packets over."""
+        self.book(older, -packets)
+        self.book(later, packets)
+
+    def cross(self, tag: int, neighbour: str, packets: int) -> None:
+        """Packets have gone to a neighbour, or if negative, have come from it or will not go after all."""
+        if vertex := self._vertices.get(tag):
+            vertex.generation.net_sent[neighbour] += packets
+            if packets > 0 and neighbour not in vertex.sent_to:
+                vertex.sent_to |= {neighbour}
+
+    def _count_departures(self, vertex: Vertex, neighbour: str, packets: int) -> None:
+        self.cross(vertex.tag, neighbour, packets)
+        if self._node in vertex.generation.routes.copiers:
+            vertex.generation.admitted[self._node] += packets
+
+    def _count_arrivals(self, vertex: Vertex, neighbour: str, packets: int) -> None:
+        generation = vertex.generation
+        self.cross(vertex.tag, neighbour, -packets)
+        if neighbour not in vertex.received_from:
+            vertex.received_from |= {neighbour}
+        generation.recent_work_s += packets * _PACKET_S
+        if neighbour in self._links.endpoints or neighbour in generation.routes.copiers:
+            generation.admitted[neighbour] += packets

@@ -1,0 +1,186 @@
+"""Joins the parts that handle packets, and hands each outlet of the packet loop to one of them."""
+
+from collections.abc import Callable, Iterable
+
+from tasuki.forwarding.cpu_port import Origin, PacketsIn
+from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Ingress, Run
+from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.traffic.books import Books
+from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.traffic.groups import Groups, by_place
+from tasuki.forwarding.machine.traffic.holds import Holds
+from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.notices import Delivery, ForHosts, Grown, MayGrow, Rewritten, TooBig
+from tasuki.forwarding.machine.traffic.ports import Ports
+from tasuki.forwarding.machine.traffic.rules import (
+    BACKLOG_OUTLET,
+    HOST_OUTLETS,
+    NO_ROUTE_OUTLET,
+    OWN_OUTLETS,
+    Rules,
+)
+from tasuki.forwarding.machine.traffic.samples import Samples
+from tasuki.forwarding.packets import (
+    DEFERRED_OUTLET,
+    GATE_OUTLET,
+    GROWN_OUTLET,
+    LARGEST_PIECE_BYTES,
+    MAY_GROW_OUTLET,
+    SAMPLES_OUTLET,
+    STRAYS_OUTLET,
+    Loop,
+)
+
+
+class Traffic:
+    """`vertices` has all the node's entries by their tags."""
+
+    def __init__(self, node: str, loop: Loop, spare_bytes: Callable[[str], float]) -> None:
+        self.node, self.loop = node, loop
+        self.generations: dict[int, Generation] = {}
+        self.vertices: dict[int, Vertex] = {}
+        self.for_hosts: list[ForHosts] = []
+        # The segments whose standby here has been sent its first packets.
+        self.to_claim: list[tuple[Generation, int]] = []
+        self.busy_gates: dict[Gate, None] = {}
+        self.buffer = buffer = PacketBuffer()
+        self.links = links = Links(loop, self.generations, self.vertices)
+        self.books = books = Books(node, loop, links, self.vertices)
+        self.rules = rules = Rules(loop, links, buffer)
+        self.holds = Holds(loop, books, rules, buffer, self.sort_output)
+        self.ports = Ports(loop, links, books, rules, buffer, sort_output=self.sort_output)
+        self.groups = Groups(
+            loop, links, books, rules, buffer, sort_output=self.sort_output, on_outgrown=self.for_hosts.append
+        )
+        self.samples = Samples(loop, self.vertices)
+        self.send, self.open = links.send, rules.open
+        self._spare_bytes = spare_bytes
+
+    def collect_counts(self) -> list[Vertex]:
+        """Brings counts and balances up to date, and gives the `Run` entries that have run since last."""
+        return self.books.collect(self.rules.deliveries)
+
+    def sweep(self, deployment: str, number: int) -> None:
+        for end, batch in self.buffer.sweep(deployment, number):
+            self.books.count_out(end.vertex.tag, "no_path", batch.packets)
+
+    def shed(self, neighbour: str, keep_bytes: float) -> None:
+        for piece in self.links.outboxes[neighbour].shed(keep_bytes):
+            tag, _ = piece.place
+            self.books.cross(tag, neighbour, -piece.packets)
+            self.books.count_out(tag, "link_overload", piece.packets)
+
+    def forget(self, vertex: Vertex) -> None:
+        if isinstance(vertex.entry.action, Ingress):
+            self.ports.forget(vertex)
+        self.rules.forget(vertex)
+        # Only a switch that was out of reach loses routes that still have packets. Those may have had a path.
+        reason = "no_path" if self.node in self.links.endpoints else "switch_failure"
+        for end in self.buffer.places_of(vertex):
+            while end in self.buffer:
+                self.books.count_out(vertex.tag, reason, self.buffer.take(end).packets)
+        self.holds.note(vertex, -sum(len(batch.records) for batch in vertex.held))
+        del self.vertices[vertex.tag]
+
+    def sort_output(self) -> None:
+        """Moves what the loop has put out to outboxes, holds, buffers and `for_hosts`."""
+        for outlet, records, origins in self.loop.take():
+            batch = Batch(records, origins)
+            if outlet < OWN_OUTLETS:
+                self.links.send_packets(self.links.neighbours[outlet], batch)
+            elif outlet < HOST_OUTLETS:
+                self._keep(self.vertices[outlet - OWN_OUTLETS], batch)
+            elif outlet < NO_ROUTE_OUTLET:
+                self.for_hosts.append(self._delivery(outlet, batch))
+            elif outlet == NO_ROUTE_OUTLET:
+                for place, pieces in by_place(batch.pieces(self.loop), self.vertices).items():
+                    self.groups.send(place, pieces)
+            elif outlet == BACKLOG_OUTLET:
+                for place, pieces in by_place(batch.pieces(self.loop), self.vertices).items():
+                    self.ports.put_in_backlog(place.vertex, pieces)
+            elif outlet == SAMPLES_OUTLET:
+                self.samples.put(batch)
+            elif outlet == STRAYS_OUTLET:
+                self.ports.put_strays(records)
+            elif outlet in (MAY_GROW_OUTLET, GROWN_OUTLET):
+                self._note_large_frames(outlet, batch)
+            elif outlet == DEFERRED_OUTLET:
+                self.holds.defer(batch, self.vertices)
+            elif outlet == GATE_OUTLET:
+                self._reach_gate(batch)
+
+    def _keep(self, vertex: Vertex, batch: Batch) -> None:
+        """Sees to packets that an entry has not passed on."""
+        if vertex.holding:
+            self.holds.put(vertex, batch)
+            if (segment := vertex.segment_to_claim) is not None:
+                self.to_claim.append((vertex.generation, segment))
+        elif vertex.is_deposed and vertex.entry.groups.get(TO_STANDBY):
+            self.groups.send(NoRoute(vertex, TO_STANDBY), batch.pieces(self.loop))
+        elif vertex.is_deposed:
+            self.books.count_out(vertex.tag, "no_path", batch.packets)
+        elif vertex.lacks_cells:
+            self.groups.send(NoRoute(vertex, UNRUN), batch.pieces(self.loop))
+        elif isinstance(vertex.entry.action, Ingress):
+            self.books.count_out(vertex.tag, "too_big", batch.packets)
+            self.for_hosts.append(
+                TooBig(vertex.port, batch.records, vertex.generation.routes.tenant_mtu_bytes)
+            )
+
+    def _delivery(self, outlet: int, batch: Batch) -> Delivery | PacketsIn:
+        if (port := self.rules.deliveries[outlet]).is_cpu:
+            routes = self.vertices[outlet - HOST_OUTLETS].generation.routes
+            origin = Origin(routes.generation, routes.version)
+            return PacketsIn(routes.deployment, batch.records, batch.packets, origin)
+        return Delivery(port, batch.records)
+
+    def _note_large_frames(self, outlet: int, batch: Batch) -> None:
+        for piece in batch.pieces(self.loop):
+            if (vertex := self.vertices.get(piece.place[0])) is None:
+                continue
+            if isinstance(action := vertex.entry.action, Ingress):
+                self.for_hosts.append(MayGrow(vertex.port, piece.records, piece.packets))
+            elif isinstance(action, Run):
+                routes = vertex.generation.routes
+                step = routes.step_of(action)
+                if outlet == GROWN_OUTLET:
+                    self.for_hosts.append(Grown(routes, step, piece.records))
+                else:
+                    self.for_hosts.append(Rewritten(routes.deployment, step, piece.records, piece.packets))
+
+    # Gates
+
+    def _reach_gate(self, batch: Batch) -> None:
+        for piece in batch.pieces(self.loop, LARGEST_PIECE_BYTES):
+            if (vertex := self.vertices.get(piece.place[0])) and vertex.gate:
+                vertex.gate.unstamped.append(piece)
+                self.busy_gates[vertex.gate] = None
+                vertex.gated_packets += piece.packets
+                self.holds.note(vertex, len(piece.records))
+
+    def leave_gate(self, pieces: Iterable[Batch], *, is_safe: bool) -> None:
+        """Sends on packets that have waited for a receipt, or else drops them."""
+        for piece in pieces:
+            tag, group = piece.place
+            vertex = self.vertices[tag]
+            vertex.gated_packets -= piece.packets
+            self.holds.note(vertex, -len(piece.records))
+            if not is_safe:
+                self.books.count_out(tag, "switch_failure", piece.packets)
+            elif (kept := self._without_excess(vertex, group, piece)).packets:
+                small_enough = [kept] if vertex.next_hop(group) else kept.pieces(self.loop)
+                self.groups.send(NoRoute(vertex, group), small_enough)
+
+    def _without_excess(self, vertex: Vertex, group: int, piece: Batch) -> Batch:
+        """Does what the datapath would have done, had the packets gone straight to their link."""
+        if (hop := vertex.next_hop(group)) is None:
+            return piece
+        outbox = self.links.waiting.get(hop.node)
+        room_bytes = self._spare_bytes(hop.node) - (outbox.packet_bytes if outbox else 0)
+        if room_bytes >= len(piece.records):
+            return piece
+        kept = Batch(*self.loop.shed_excess(*piece, room_bytes))
+        if kept.packets < piece.packets:
+            self.books.count_out(vertex.tag, "over_demand", piece.packets - kept.packets)
+        return kept

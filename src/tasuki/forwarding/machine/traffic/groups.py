@@ -1,0 +1,104 @@
+"""Sends packets that are outside the loop along their next-hop group, or buffers them if it has no hop."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.traffic.books import Books
+from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.notices import Outgrown
+from tasuki.forwarding.machine.traffic.rules import OWN_OUTLETS, Rules
+from tasuki.forwarding.packets import Exit, Loop
+
+
+class Groups:
+    """Nothing here is done for each packet, since a link may have had millions waiting."""
+
+    def __init__(
+        self,
+        loop: Loop,
+        links: Links,
+        books: Books,
+        rules: Rules,
+        buffer: PacketBuffer,
+        *,
+        sort_output: Callable[[], None],
+        on_outgrown: Callable[[Outgrown], None],
+    ) -> None:
+        self._loop, self._links, self._books, self._rules, self._buffer = loop, links, books, rules, buffer
+        self._sort_output, self._on_outgrown = sort_output, on_outgrown
+
+    def send(self, place: NoRoute, pieces: list[Batch]) -> None:
+        """Sends packets on, unless the group has no hop, or has buffered earlier ones."""
+        vertex, group = place
+        if vertex.next_hop(group) and place not in self._buffer:
+            self._send_on(place, pieces)
+            return
+        for piece in pieces:
+            if vertex.drops(group) or not self._buffer.put(place, piece):
+                self._books.count_out(vertex.tag, "no_path", piece.packets)
+
+    def send_buffered(self, place: NoRoute) -> None:
+        """Sends one turn's worth of buffered packets along their group, which has a live hop again."""
+        self._sort_output()
+        self._send_on(place, self._buffer.take_one_turn(place))
+        self._rules.open(place.vertex)
+
+    def take_backups(self, neighbour: str, vertices: Mapping[int, Vertex]) -> None:
+        """Sends on the packets that a dead link never took. They are older than any that are buffered."""
+        self._links.waiting.pop(neighbour, None)
+        unsent = list(self._links.outboxes.pop(neighbour, Outbox()).pieces())
+        for piece in unsent:
+            self._books.cross(piece.place[0], neighbour, -piece.packets)
+        for place, pieces in by_place(unsent, vertices).items():
+            if place not in self._buffer:
+                self.send(place, pieces)
+                continue
+            for piece in reversed(pieces):
+                if not self._buffer.put_first(place, piece):
+                    self._books.count_out(place.vertex.tag, "no_path", piece.packets)
+
+    def resume(self, vertex: Vertex, end: NoRoute) -> None:
+        """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
+        while not vertex.entry.groups and end in self._buffer:
+            self._books.count_out(end.vertex.tag, "switch_failure", self._buffer.take(end).packets)
+        if vertex.waits(0):
+            self._books.move(end.vertex, vertex, self._buffer.move(end, NoRoute(vertex, 0)))
+        for batch in self._buffer.take_one_turn(end):
+            self._books.move(end.vertex, vertex, batch.packets)
+            if vertex.next_hop(0):  # Only so that senders are told. The loop drops what does not fit.
+                self._fitting(batch, NoRoute(vertex, 0), self._rules.exit(vertex, 0))
+            readdressed = self._loop.readdress(*batch, vertex.tag, 0, Exit(OWN_OUTLETS, vertex.tag))
+            Batch(*readdressed).put_back(self._loop)
+        self._sort_output()
+
+    def _send_on(self, place: NoRoute, pieces: list[Batch]) -> None:
+        """The group must have a live hop."""
+        tag, exit_ = place.vertex.tag, self._rules.exit(*place)
+        neighbour = self._links.neighbours[exit_.outlet]
+        for piece in pieces:
+            fitting = self._fitting(piece, place, exit_)
+            if fitting.packets < piece.packets:
+                self._books.count_out(tag, "too_big", piece.packets - fitting.packets)
+            if fitting.packets:
+                self._books.cross(tag, neighbour, fitting.packets)
+                self._links.send_packets(neighbour, fitting)
+
+    def _fitting(self, batch: Batch, place: NoRoute, exit_: Exit) -> Batch:
+        """Readdresses the packets that fit an exit, and has the senders of the others told."""
+        fitting = Batch(*self._loop.readdress(*batch, place.vertex.tag, place.group, exit_))
+        if fitting.packets < batch.packets:
+            self._on_outgrown(Outgrown(place.vertex.generation.routes, batch.records, exit_.most_bytes))
+        return fitting
+
+
+def by_place(pieces: Iterable[Batch], vertices: Mapping[int, Vertex]) -> dict[NoRoute, list[Batch]]:
+    """Sorts pieces by the entry and the group that they took. Those of removed entries are left out."""
+    found: defaultdict[NoRoute, list[Batch]] = defaultdict(list)
+    for piece in pieces:
+        tag, group = piece.place
+        if vertex := vertices.get(tag):
+            found[NoRoute(vertex, group)].append(piece)
+    return found

@@ -1,0 +1,103 @@
+"""Packets that wait at their entry, in order: for its turn, for its cells, or for processor time."""
+
+import math
+from collections import Counter, deque
+from collections.abc import Callable, Mapping
+
+from tasuki.forwarding.entries import UNRUN
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.traffic.books import Books
+from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES, NoRoute, PacketBuffer, has_room
+from tasuki.forwarding.machine.traffic.rules import Rules
+from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, Loop
+
+MOST_HELD_BYTES = 256 << 20
+"""For one deployment. See `has_room`."""
+MOST_DEFERRED_S = 30.0
+"""An entry gives its packets up if it has not caught up while its node's segments, all together, have run so
+long. They would hold up every drain."""
+
+
+class Holds:
+    """`size_bytes` is by deployment, and includes the packets that wait at gates.
+
+    `deferring` has the entries that hold packets for want of processor time, with what `Books.run_s` was
+    when each began to.
+    """
+
+    def __init__(
+        self, loop: Loop, books: Books, rules: Rules, buffer: PacketBuffer, sort_output: Callable[[], None]
+    ) -> None:
+        self.size_bytes: Counter[str] = Counter()
+        self.deferring: dict[Vertex, float] = {}
+        self._loop, self._books, self._rules, self._buffer = loop, books, rules, buffer
+        self._sort_output = sort_output
+
+    def put(self, vertex: Vertex, batch: Batch) -> None:
+        size_bytes, deployment = len(batch.records), vertex.generation.routes.deployment
+        if has_room(size_bytes, deployment, self.size_bytes, MOST_HELD_BYTES):
+            self.note(vertex, size_bytes)
+            vertex.held += batch.pieces(self._loop, LARGEST_PIECE_BYTES)
+        else:
+            self._books.count_out(vertex.tag, "hold_overflow", batch.packets)
+
+    def release(self, vertex: Vertex) -> None:
+        """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
+        held, turn_bytes = vertex.held, 0
+        vertex.holding = False
+        self._rules.open(vertex)
+        while held and turn_bytes < TURN_BYTES and not self._loop.has_deferred():
+            turn_bytes += len(held[0].records)
+            held.popleft().put_back(self._loop)
+            self._books.uncounted = self._books.unstamped = True
+        self.note(vertex, -turn_bytes)
+        self._sort_output()
+        while held and self._books.run_s - self.deferring.get(vertex, math.inf) > MOST_DEFERRED_S:
+            self.note(vertex, -len(held[-1].records))
+            self._books.count_out(vertex.tag, "hold_overflow", held.pop().packets)
+        if held or vertex in self.deferring:
+            self._set_holding(vertex)
+
+    def hold_again(self, vertex: Vertex) -> None:
+        """Puts back in a `Run`'s hold what it buffered for want of cells, ahead of all that came later."""
+        self._sort_output()
+        later, vertex.held, vertex.holding = vertex.held, deque(), True
+        self.note(vertex, -sum(len(batch.records) for batch in later))
+        self._rules.open(vertex)
+        while (place := NoRoute(vertex, UNRUN)) in self._buffer:
+            self.put(vertex, self._buffer.take(place))
+        for batch in later:
+            self.put(vertex, batch)
+
+    def defer(self, batch: Batch, vertices: Mapping[int, Vertex]) -> None:
+        """Holds packets that the loop had no time to run. They are older than any that their entry holds."""
+        deferring: dict[Vertex, None] = {}
+        for piece in reversed(batch.pieces(self._loop, LARGEST_PIECE_BYTES)):
+            vertex = vertices[piece.place[0]]
+            vertex.held.appendleft(piece)
+            self.note(vertex, len(piece.records))
+            deferring[vertex] = None
+        for vertex in deferring:
+            if vertex not in self.deferring:
+                vertex.deferred_from_s = self.deferring[vertex] = math.inf
+            self._set_holding(vertex)
+
+    def time_deferrals(self) -> None:
+        """Starts the clocks of the entries that have begun to defer. Counts must be up to date."""
+        for vertex in self.deferring:
+            if vertex.deferred_from_s == math.inf:
+                vertex.deferred_from_s, self.deferring[vertex] = vertex.generation.run_s, self._books.run_s
+
+    def note(self, vertex: Vertex, size_bytes: int) -> None:
+        """An entry keeps so many more bytes, or if negative, fewer."""
+        self.size_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
+        if not self.size_bytes[deployment]:
+            del self.size_bytes[deployment]
+
+    def _set_holding(self, vertex: Vertex) -> None:
+        vertex.holding = bool(vertex.held)
+        if not vertex.held:
+            vertex.deferred_from_s = None
+            self.deferring.pop(vertex, None)
+        self._rules.open(vertex)

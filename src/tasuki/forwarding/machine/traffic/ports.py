@@ -1,0 +1,181 @@
+"""How packets enter at an endpoint, other than straight from a socket: backlogs, strays and packet-outs.
+
+**A port's packets leave their endpoint in the order in which they came.** So a new `Ingress` sends nothing
+while an older one of its port has packets here. It keeps what arrives in its *backlog*, at the group `UNRUN`.
+Once none of the older packets waits for a link, it puts those that are buffered at the front, and lets the
+backlog enter. No segment has run on them, so any version may take them, and no later packet has left, so
+they may be numbered anew.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
+from tasuki.forwarding.entries import UNRUN, Ingress
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
+from tasuki.forwarding.machine.traffic.books import Books
+from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.rules import Rules
+from tasuki.forwarding.machine.traffic.strays import Allowance, Strays
+from tasuki.forwarding.node import NodeRoutes
+from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_records, vxlan_header
+
+
+class Ports:
+    def __init__(
+        self,
+        loop: Loop,
+        links: Links,
+        books: Books,
+        rules: Rules,
+        buffer: PacketBuffer,
+        *,
+        sort_output: Callable[[], None],
+    ) -> None:
+        self.strays = Strays()
+        self._loop, self._links, self._books, self._rules, self._buffer = loop, links, books, rules, buffer
+        self._sort_output = sort_output
+        # By deployment and VNI, the awake `Ingress` entries, oldest first.
+        self._awake: defaultdict[tuple[str, int | None], list[Vertex]] = defaultdict(list)
+
+    def wake(self, entrance: Vertex) -> None:
+        """To be called before an `Ingress` is opened."""
+        self._sort_output()
+        older = self._of_port(entrance)
+        entrance.has_backlog = any(
+            self._links.has_packets_of(each) or self._buffer.places_of(each) for each in older
+        )
+        older.append(entrance)
+
+    def forget(self, entrance: Vertex) -> None:
+        deployment = entrance.generation.routes.deployment
+        if entrance.vni is not None and self._rules.entrances.get(entrance.vni) is entrance:
+            self.strays.note_closed_port(entrance.vni, deployment)
+        if others := [
+            each for each in self._awake.pop((deployment, entrance.vni), ()) if each is not entrance
+        ]:
+            self._awake[deployment, entrance.vni] = others
+
+    # Backlogs
+
+    def has_successor(self, vertex: Vertex) -> bool:
+        """Whether this is an `Ingress` whose buffered packets are left to a later one."""
+        return isinstance(vertex.entry.action, Ingress) and self._of_port(vertex)[-1:] not in ([], [vertex])
+
+    def put_in_backlog(self, entrance: Vertex, pieces: list[Batch]) -> None:
+        for piece in pieces:
+            if not self._buffer.put(NoRoute(entrance, UNRUN), piece):
+                self._books.count_out(entrance.tag, "no_path", piece.packets)
+
+    def take_backlog(self, entrance: Vertex) -> bool:
+        """Lets one turn's worth enter, if it may. Says whether another turn would let more."""
+        self._sort_output()
+        older, backlog = self._of_port(entrance)[:-1], NoRoute(entrance, UNRUN)
+        if any(map(self._links.has_packets_of, older)):
+            return False
+        for each in reversed(older):
+            self._take_over(each, entrance)
+        if backlog in self._buffer and entrance.has_input and entrance.buffers_all:
+            return False
+        self._rules.open_to_its_backlog(entrance)
+        for batch in self._buffer.take_one_turn(backlog):
+            self._books.count_in(entrance, "entered", -batch.packets)
+            self._enter(entrance, [(tag & EXCESS, frame) for tag, frame in split_records(batch.records)])
+        self._sort_output()
+        entrance.has_backlog = backlog in self._buffer
+        self._rules.open(self._rules.entrances.get(entrance.entrance_key, entrance))
+        return entrance.has_backlog
+
+    def _take_over(self, older: Vertex, entrance: Vertex) -> None:
+        fields = older.generation.routes.packet_out_fields, entrance.generation.routes.packet_out_fields
+        fits = older.vni is not None or fit_packet_outs(*fields)
+        for place in reversed(self._buffer.places_of(older)):  # Its own backlog has its newest packets.
+            if fits:
+                self._books.move(older, entrance, self._buffer.move_ahead(place, NoRoute(entrance, UNRUN)))
+            while place in self._buffer:
+                self._books.count_out(older.tag, "no_path", self._buffer.take(place).packets)
+
+    def _of_port(self, entrance: Vertex) -> list[Vertex]:
+        return self._awake[entrance.generation.routes.deployment, entrance.vni]
+
+    def _enter(self, entrance: Vertex, frames: list[tuple[int, bytes]]) -> None:
+        """Each frame comes with `EXCESS` or 0."""
+        if entrance.vni is None:
+            self._books.count_in(entrance, "entered", len(frames))
+            records = b"".join(record(entrance.tag | excess, frame) for excess, frame in frames)
+            Batch(records, origin(0, entrance.tag, 0).to_bytes(8, "little") * len(frames)).put_back(
+                self._loop
+            )
+        else:
+            header = vxlan_header(entrance.vni)
+            self._loop.enter(b"".join(record(excess, header + frame) for excess, frame in frames))
+        self._books.uncounted = True
+
+    # The CPU port
+
+    def origin_of_cpu_port(self, deployment: str) -> Origin | None:
+        vertex = self._rules.entrances.get(deployment)
+        return Origin(vertex.generation.number, vertex.generation.routes.version) if vertex else None
+
+    def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
+        """Takes a controller's packets, as excess, since no demand covers them. False if nothing here can."""
+        vertex = self._rules.entrances.get(deployment)
+        if vertex is None or not vertex.has_input:
+            return False
+        self._enter(vertex, [(EXCESS, frame) for frame in frames])
+        self._sort_output()
+        return True
+
+    # Strays
+
+    def enter_strays(self) -> None:
+        """Gives the ports that have opened what came for them before."""
+        self._sort_output()
+        for vni, entrance in self._rules.entrances.items():
+            if isinstance(vni, int) and entrance.has_input:
+                self._enter_strays_of(vni, entrance.generation.routes)
+        self._loop.keep_strays(self.strays.wanted_bytes)
+        self._books.uncounted = True
+        self._sort_output()
+
+    def put_strays(self, records: bytes) -> None:
+        self.strays.put(records)
+        self._books.uncounted = True
+        self._loop.keep_strays(self.strays.wanted_bytes)
+
+    def age_strays(self) -> None:
+        self._sort_output()
+        for deployment, packets in self.strays.age():
+            self.count_strays(deployment, packets)
+        self._loop.keep_strays(self.strays.wanted_bytes)
+
+    def count_strays(self, deployment: str | None, packets: int) -> None:
+        """Counts datagrams that were given up before their port opened, for its tenant if that is known."""
+        self._books.uncounted = True
+        if deployment is None:
+            self._books.counts[NO_DEPLOYMENT]["unknown_vni"] += packets
+        else:
+            self._books.counts[deployment].update(entered=packets, no_path=packets)
+
+    def former_users(self) -> dict[int, str]:
+        """Returns whose each VNI was that has no open port, for as long as that is remembered."""
+        users = self.strays.last_users()
+        for vni, entrance in self._rules.entrances.items():
+            if isinstance(vni, int) and entrance.has_input:
+                users.pop(vni, None)
+            elif isinstance(vni, int):
+                users[vni] = entrance.generation.routes.deployment
+        return users
+
+    def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
+        if not (lots := self.strays.take_for(vni, routes.deployment)):
+            return
+        allowance = Allowance(routes, vni)
+        for lot in lots:
+            if lot.is_barred:
+                self.count_strays(routes.deployment, lot.packets)
+            else:
+                allowance.spend_on(lot.records)
+                self._loop.enter(lot.records)

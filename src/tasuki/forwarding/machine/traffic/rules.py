@@ -1,0 +1,154 @@
+"""Turns each entry, as it is at present, into a rule of the packet loop."""
+
+from tasuki.fabric import Port
+from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
+from tasuki.forwarding.flows import share_bounds
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.packets import (
+    GATE_OUTLET,
+    LARGEST_PACKET_BYTES,
+    MOST_EXCESS_S,
+    RELEASED,
+    TAGS,
+    Exit,
+    IngressRule,
+    Loop,
+    Rule,
+)
+from tasuki.p4 import PASS_PORT
+
+OWN_OUTLETS = TAGS
+"""Outlets below this are links. The one at `OWN_OUTLETS + tag` keeps an entry's packets on this node."""
+HOST_OUTLETS = OWN_OUTLETS + TAGS
+"""The one at `HOST_OUTLETS + tag` takes a `Deliver` entry's packets out of the fabric."""
+NO_ROUTE_OUTLET = HOST_OUTLETS + TAGS
+BACKLOG_OUTLET = NO_ROUTE_OUTLET + 1
+
+
+class Rules:
+    """`deliveries` has the port of each outlet that leads to a host.
+
+    `entrances` has the `Ingress` that takes each VNI's packets. A CPU port, which has no VNI, is listed
+    under its deployment.
+    """
+
+    def __init__(self, loop: Loop, links: Links, buffer: PacketBuffer) -> None:
+        self.deliveries: dict[int, Port] = {}
+        self.entrances: dict[int | str, Vertex] = {}
+        self._loop, self._links, self._buffer = loop, links, buffer
+
+    def open(self, vertex: Vertex) -> None:
+        """Sets an entry's rule for its present sources, hops and hold."""
+        action = vertex.entry.action
+        senders = set(vertex.sources) - vertex.generation.dead
+        sources = frozenset([RELEASED, *(self._links.numbers[sender] for sender in senders)])
+        if isinstance(action, Ingress):
+            self._set_entrance(vertex)
+        elif vertex.holding or vertex.is_deposed or vertex.lacks_cells:
+            self._loop.set_rule(vertex.tag, Rule(sources, {0: Exit(OWN_OUTLETS + vertex.tag, vertex.tag)}))
+        elif isinstance(action, Deliver):
+            self.deliveries[HOST_OUTLETS + vertex.tag] = vertex.port
+            self._loop.set_rule(vertex.tag, Rule(sources, {0: Exit(HOST_OUTLETS + vertex.tag, vertex.tag)}))
+        elif isinstance(action, Run):
+            self._loop.set_rule(vertex.tag, self._running_rule(vertex, action, sources))
+        elif not isinstance(action, Export | Import):
+            self._loop.set_rule(vertex.tag, Rule(sources, self._exits(vertex)))
+
+    def open_to_its_backlog(self, entrance: Vertex) -> None:
+        """Has a port's packets take the groups of this `Ingress`, until the port's entrance is opened."""
+        self._set_ingress(entrance, self._exits(entrance))
+
+    def forget(self, vertex: Vertex) -> None:
+        self._loop.set_rule(vertex.tag, None)
+        self.deliveries.pop(HOST_OUTLETS + vertex.tag, None)
+        if isinstance(vertex.entry.action, Ingress) and self.entrances.get(vertex.entrance_key) is vertex:
+            del self.entrances[vertex.entrance_key]
+            if vertex.vni is not None:
+                self._loop.set_ingress(vertex.vni, None)
+
+    def exit(self, vertex: Vertex, group: int) -> Exit:
+        """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
+        exit_, hops = None, vertex.entry.groups.get(group, ())
+        first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
+        if chosen and group in vertex.ordered_groups:
+            vertex.hops_in_use[group] = chosen
+        for hop in filter(vertex.is_live, reversed(hops[first:])):
+            tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
+            exit_ = Exit(self._links.numbers[hop.node], tag, self._links.most_bytes[hop.node], backup=exit_)
+        return exit_ or Exit(NO_ROUTE_OUTLET, vertex.tag)
+
+    def _running_rule(self, vertex: Vertex, run: Run, sources: frozenset[int]) -> Rule:
+        return Rule(
+            sources,
+            self._exits(vertex),
+            vertex.runner,
+            run.in_port,
+            vertex.generation.allowances.get(run.segment),
+            may_defer=True,
+            sheds_excess=vertex.deferred_s > MOST_EXCESS_S or bool(vertex.gate and vertex.gate.is_slow),
+            large_bytes=_large_bytes(vertex, run),
+        )
+
+    def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
+        """A group's new packets queue behind any that it has buffered."""
+        exits: dict[int, Exit | None] = {}
+        for group in vertex.entry.groups:
+            if group == TO_STANDBY:
+                continue
+            if vertex.drops(group):
+                exits[group] = None
+            elif NoRoute(vertex, group) in self._buffer or not vertex.next_hop(group):
+                exits[group] = Exit(NO_ROUTE_OUTLET, vertex.tag)
+            else:
+                exits[group] = self.exit(vertex, group)
+        if vertex.gate and not vertex.gate.is_open:
+            return {
+                group: exit_ and Exit(GATE_OUTLET, vertex.tag, exit_.most_bytes, backup=exit_)
+                for group, exit_ in exits.items()
+            }
+        return exits
+
+    def _set_entrance(self, vertex: Vertex) -> None:
+        """Gives a port to an entry, unless a newer one has it.
+
+        A superseded entry keeps its port until another takes it, so as to count its tenant's drops.
+        """
+        holder = self.entrances.get(vertex.entrance_key, vertex)
+        if holder.has_input and (not vertex.has_input or holder.generation.number > vertex.generation.number):
+            return
+        self.entrances[vertex.entrance_key] = vertex
+        if not vertex.has_input:
+            self._set_ingress(vertex, {})
+        elif vertex.has_backlog:
+            self._set_ingress(vertex, dict.fromkeys(vertex.entry.groups, Exit(BACKLOG_OUTLET, vertex.tag)))
+        else:
+            self._set_ingress(vertex, self._exits(vertex))
+
+    def _set_ingress(self, vertex: Vertex, exits: dict[int, Exit | None]) -> None:
+        action, routes = vertex.entry.action, vertex.generation.routes
+        if vertex.vni is None:
+            self._loop.set_rule(vertex.tag, Rule(frozenset([RELEASED]), exits))
+        elif isinstance(action, Ingress):
+            rule = IngressRule(
+                vertex.tag,
+                share_bounds(action.shares),
+                exits,
+                routes.tenant_mtu_bytes,
+                too_big=OWN_OUTLETS + vertex.tag,
+                growth_bytes=routes.growth_bytes,
+            )
+            self._loop.set_ingress(vertex.vni, rule)
+
+
+def _large_bytes(vertex: Vertex, run: Run) -> int:
+    """Returns the size above which a frame that leaves this entry may yet outgrow a link.
+
+    It may in a later step. After the last it may too, if it gets its link only once it has waited.
+    """
+    routes = vertex.generation.routes
+    if not routes.segment_hosts:
+        return LARGEST_PACKET_BYTES
+    is_last = run.segment + 1 == len(routes.segment_hosts) and PASS_PORT not in vertex.entry.groups
+    return routes.tenant_mtu_bytes - (0 if is_last else routes.growth_bytes)

@@ -1,0 +1,37 @@
+"""Has the packet loop show what the segments of some deployments take and give."""
+
+from collections.abc import Mapping
+
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.packets import Loop, split_records
+from tasuki.forwarding.sampling import Sampler, SegmentRun
+
+
+class Samples:
+    def __init__(self, loop: Loop, vertices: Mapping[int, Vertex]) -> None:
+        self._loop, self._vertices = loop, vertices
+        self._samplers: dict[str, Sampler] = {}
+
+    def take(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
+        """Returns what a deployment's segments have been seen to do, and starts afresh or stops."""
+        earlier = self._samplers.pop(deployment, Sampler())
+        if goes_on:
+            self._samplers[deployment] = Sampler()
+        self._set_sampled(deployment, is_sampled=goes_on)
+        return earlier.runs
+
+    def put(self, batch: Batch) -> None:
+        sampling = {deployment for deployment, sampler in self._samplers.items() if not sampler.is_full}
+        for tag, (kind, frame) in zip(batch.tags(), split_records(batch.records), strict=True):
+            vertex = self._vertices.get(tag)
+            if vertex and (routes := vertex.generation.routes).deployment in sampling:
+                self._samplers[routes.deployment].note(routes.generation, vertex.entry, kind, frame)
+        for deployment in sampling:
+            if self._samplers[deployment].is_full:
+                self._set_sampled(deployment, is_sampled=False)
+
+    def _set_sampled(self, deployment: str, *, is_sampled: bool) -> None:
+        for tag, vertex in self._vertices.items():
+            if vertex.generation.routes.deployment == deployment:
+                self._loop.set_sampled(tag, is_sampled)

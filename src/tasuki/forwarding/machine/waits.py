@@ -1,0 +1,110 @@
+"""When an entry holds its packets so that earlier ones of their flows can go first.
+
+**A flip reorders nothing.** A `Deliver` waits until its port's older `Deliver` entries have closed.
+
+**Resumed packets meet a register before later ones.** Packets that a failure has left on switches have
+entries of their own as far as their last register. Such a `Run` gathers them until its sources have closed,
+and the segment's other entries wait for it.
+
+Both waits need no clock while nothing fails. After a failure an entry may never close, so there is a limit
+to their patience. It decides only how many packets are lost or reach their port late: `marks.py` keeps late
+ones from registers.
+"""
+
+from tasuki.forwarding.entries import Deliver, Run
+from tasuki.forwarding.machine.generation import Generation, Vertex
+
+PATIENCE_TICKS = 40
+"""Twice what a silent neighbour gets before it is fenced."""
+
+
+class Waits:
+    def __init__(self) -> None:
+        self._deliveries: dict[Vertex, None] = {}
+        self._resumed: dict[Vertex, None] = {}
+        self._ticks_left: dict[Vertex, int] = {}
+        self._held_pieces: dict[Vertex, int] = {}
+
+    def wake(self, generation: Generation) -> None:
+        for vertex in generation.vertices:
+            action = vertex.entry.action
+            if isinstance(action, Deliver):
+                self._deliveries[vertex] = None
+                if generation.has_invited:  # A rack that has not heard of the flip keeps the old routes open.
+                    self._ticks_left[vertex] = PATIENCE_TICKS
+            elif isinstance(action, Run) and action.is_resumed:
+                self._resumed[vertex], self._ticks_left[vertex] = None, PATIENCE_TICKS
+
+    def retire(self, vertex: Vertex) -> list[Vertex]:
+        """Forgets an entry that has closed. Returns those that may have waited for it."""
+        behind = self.behind(vertex)
+        for entries in (self._deliveries, self._resumed, self._ticks_left, self._held_pieces):
+            entries.pop(vertex, None)
+        return behind
+
+    def behind(self, vertex: Vertex) -> list[Vertex]:
+        """Lists the entries that may be waiting for this one."""
+        if vertex in self._deliveries:
+            return [other for other in self._deliveries if other.holding and _delivers_before(vertex, other)]
+        others = vertex.generation.vertices if vertex in self._resumed else ()
+        return [other for other in others if other.holding and _runs_before(vertex, other)]
+
+    def must_wait(self, vertex: Vertex) -> bool:
+        if vertex in self._deliveries:
+            older = [other for other in self._deliveries if _delivers_before(other, vertex)]
+            return any(other.held or self._is_patient(vertex) for other in older)
+        if vertex in self._resumed:
+            return self._is_gathering(vertex)
+        return any(
+            _runs_before(other, vertex) and (other.held or self._is_gathering(other))
+            for other in self._resumed
+        )
+
+    @property
+    def needs_tick(self) -> bool:
+        return any(left and self._delays_packets(vertex) for vertex, left in self._ticks_left.items())
+
+    def tick(self) -> list[Vertex]:
+        """Returns the entries whose wait may be over. A `Run`'s begins again whenever it gets packets."""
+        ended = []
+        for vertex, left in self._ticks_left.items():
+            if not (left and self._delays_packets(vertex)):
+                continue
+            if vertex in self._resumed and len(vertex.held) > self._held_pieces.get(vertex, 0):
+                self._held_pieces[vertex], left = len(vertex.held), PATIENCE_TICKS
+            self._ticks_left[vertex] = left - 1
+            if left == 1:
+                ended += [vertex, *self.behind(vertex)]
+        return ended
+
+    def give_up_deliveries(self) -> list[Vertex]:
+        """Has deliveries wait for older ones no longer, and returns them all."""
+        self._ticks_left.update(dict.fromkeys(self._deliveries, 0))
+        return list(self._deliveries)
+
+    def _is_patient(self, vertex: Vertex) -> bool:
+        return self._ticks_left.get(vertex) != 0
+
+    def _is_gathering(self, resumed: Vertex) -> bool:
+        return resumed.has_input and self._is_patient(resumed)
+
+    def _delays_packets(self, vertex: Vertex) -> bool:
+        if vertex in self._deliveries:
+            return vertex.holding
+        return bool(vertex.held) or any(other.held for other in self.behind(vertex))
+
+
+def _delivers_before(first: Vertex, second: Vertex) -> bool:
+    """Whether two entries deliver to the same port, and the first is of an older generation."""
+    ours, theirs = first.generation, second.generation
+    is_same_port = ours.routes.deployment == theirs.routes.deployment and first.port.port == second.port.port
+    return is_same_port and ours.number < theirs.number
+
+
+def _runs_before(resumed: Vertex, other: Vertex) -> bool:
+    """Whether an entry runs the same segment, in the same pass, on later packets than a resumed `Run`."""
+    ours, theirs = resumed.entry.action, other.entry.action
+    if not (isinstance(ours, Run) and isinstance(theirs, Run)) or theirs.is_resumed:
+        return False
+    is_same_step = (ours.segment, ours.earlier_passes) == (theirs.segment, theirs.earlier_passes)
+    return is_same_step and resumed.generation is other.generation
