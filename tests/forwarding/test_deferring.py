@@ -4,9 +4,10 @@ import dataclasses
 import math
 
 from tasuki.forwarding import Batch, NodeMachine
+from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.traffic.holds import MOST_DEFERRED_S, MOST_HELD_BYTES
 from tasuki.forwarding.messages import Bind, Close
-from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, MOST_RUN_S, PacketLoop, record, split_records
+from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, MOST_RUN_S, record, split_records
 from tests.support.graphs import square, stateless
 from tests.support.network import DictCells
 

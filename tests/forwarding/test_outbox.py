@@ -2,7 +2,6 @@
 
 import math
 import sys
-from array import array
 from collections import Counter
 from dataclasses import replace
 
@@ -20,7 +19,7 @@ SMALL, LARGE = 1, 2
 
 
 def piece(tag, size_bytes=1000):
-    return Batch(record(0, bytes(size_bytes - 4)), array("Q", [origin(0, tag, 0)]).tobytes())
+    return Batch(record(0, bytes(size_bytes - 4)), origin(0, tag, 0))
 
 
 def bytes_by_tag(items):

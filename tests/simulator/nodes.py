@@ -9,8 +9,9 @@ from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeReport, NodeRoutes, Pipeline
+from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
-from tasuki.forwarding.packets import PacketLoop, split_records
+from tasuki.forwarding.packets import split_records
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
 from tests.simulator.promises import Promises, Sighting
 

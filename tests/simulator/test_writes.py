@@ -5,7 +5,8 @@ from array import array
 
 import pytest
 
-from tasuki.forwarding.packets import REVISIONS, PacketLoop
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import REVISIONS
 from tasuki.rollout import RouteBatch
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario, small_clos

@@ -13,7 +13,8 @@ from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal, Service
-from tasuki.forwarding.packets import RELEASED, Event, Exit, PacketLoop, Rule, record
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import RELEASED, Event, Exit, Rule, record
 from tasuki.p4 import Assign, op
 from tasuki.place import Chain
 from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits, tables_left_out

@@ -1,7 +1,7 @@
 """Route entries: the vertices of the acyclic graph that a generation's packets follow."""
 
 from collections import defaultdict
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -137,9 +137,14 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
 
 
 def ordered_groups(
-    entries: Mapping[str, Sequence[Entry]], stateful_segments: Container[int]
+    entries: Mapping[str, Sequence[Entry]],
+    stateful_segments: Container[int],
+    waiting: Iterable[tuple[Hop, int]] = (),
 ) -> dict[str, dict[int, tuple[int, ...]]]:
-    """Finds, by node and entry, the groups from which packets come to a `Run` of one of these segments."""
+    """Finds, by node and entry, the groups from which packets come to a `Run` of one of these segments.
+
+    The groups in `waiting` have no hops, and buffer packets that will come to one in a later generation.
+    """
     groups_before: dict[Hop, list[tuple[Hop, int]]] = defaultdict(list)
     ahead = []
     for node, of_node in entries.items():
@@ -150,6 +155,9 @@ def ordered_groups(
                 for hop in hops if group != TO_STANDBY else ():
                     groups_before[hop].append((Hop(node, index), group))
     found: dict[str, dict[int, tuple[int, ...]]] = {node: {} for node in entries}
+    for at, group in waiting:
+        found[at.node][at.entry] = (*found[at.node].get(at.entry, ()), group)
+        ahead.append(at)
     while ahead:
         for at, group in groups_before.pop(ahead.pop(), ()):
             found[at.node][at.entry] = tuple(sorted({group, *found[at.node].get(at.entry, ())}))

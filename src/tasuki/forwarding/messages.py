@@ -127,6 +127,7 @@ class Writes(_Message, frozen=True):
     replace: bool
     orders: tuple[Order, ...] = ()
     since: Stamp | None = None
+    marks: bytes = b""
 
 
 class Ping(_Message, frozen=True):

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
-from tasuki.forwarding.entries import ordered_groups
+from tasuki.forwarding.entries import Hop, ordered_groups
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive
@@ -212,7 +212,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             for index, each in bindings.items()
             if not each.registers and len(generation.hosts[index]) > 1
         ),
-        ordered_groups=_ordered_groups(release, generation.routing).get(node, {}),
+        ordered_groups=_ordered_groups(release, generation).get(node, {}),
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
@@ -229,9 +229,16 @@ def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str,
 
 
 @cached_while_alive
-def _ordered_groups(release: Release, routing: Routing) -> dict[str, dict[int, tuple[int, ...]]]:
-    stateful = release.chain.stateful_segments
-    return ordered_groups(routing.entries, stateful) if stateful else {}
+def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[int, tuple[int, ...]]]:
+    if not (stateful := release.chain.stateful_segments):
+        return {}
+    last_step = release.chain.passes - 1, max(stateful)
+    waiting = [
+        (Hop(wait.node, wait.entry), wait.group)
+        for wait in (*generation.waits, *generation.silent_waits)
+        if isinstance(wait.goal, Run) and (wait.goal.earlier_passes, wait.goal.segment) <= last_step
+    ]
+    return ordered_groups(generation.routing.entries, stateful, waiting)
 
 
 def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[str, tuple[float, float]]:

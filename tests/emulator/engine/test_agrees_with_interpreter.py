@@ -14,7 +14,8 @@ from tasuki import p4
 from tasuki.emulator.engine import Cells, Compiler, NativeLoop, RunningSegment, Segment
 from tasuki.emulator.engine.jit.translate import TooLargeError
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import Exit, Rule, record
 from tasuki.p4.replication.editing import replaced
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT

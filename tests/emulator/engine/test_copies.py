@@ -7,7 +7,8 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
-from tasuki.forwarding.packets import EXCESS, Allowance, Event, Exit, PacketLoop, Rule, record, split_records
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import EXCESS, Allowance, Event, Exit, Rule, record, split_records
 from tests.support.programs import replicating, samples
 
 TAG = 9

@@ -2,7 +2,6 @@
 
 import select
 import socket
-from array import array
 from collections import Counter
 from dataclasses import replace
 from random import Random
@@ -17,12 +16,15 @@ from tasuki.emulator.engine import (
     receive_datagrams,
     send_datagrams,
 )
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.marks import Lanes, Mark, Ordering
 from tasuki.forwarding.packets import (
     EXCESS,
+    MARK_MARKER,
+    MARKER,
     PIECE_BYTES,
     Exit,
     IngressRule,
-    PacketLoop,
     Rule,
     origin,
     record,
@@ -32,7 +34,7 @@ from tasuki.p4 import Entries
 from tests.support.programs.strange import strange_program
 
 TAGS = (0, 1, 2, 257, 513, 0x7FFF)
-MARKS = (0, 0, EXCESS)
+EXCESSES = (0, 0, EXCESS)
 VNIS = (1, 257, 0xFFFFFF)
 
 
@@ -55,6 +57,23 @@ def draw_exits(random):
     }
 
 
+def draw_mark(random):
+    """Of few lanes, any level, and often with a number that another has."""
+    first = Lanes.of(random.randrange(4), random.choice([0, 510]), 3).next_mark(random.randrange(3))
+    return Mark(first.lane - random.randrange(4), random.randrange(40) << random.choice([0, 6, 12]))
+
+
+def draw_ordering(random):
+    tables = tuple(random.sample(range(3), random.randrange(3)))
+    return Ordering(tables, random.choice([0, 15]), random.randrange(-1, 3), random.random() < 0.5)
+
+
+def draw_record(random):
+    if random.random() < 0.2:
+        return record(MARKER, MARK_MARKER.pack(random.choice(TAGS), *draw_mark(random)))
+    return record(random.choice(TAGS) | random.choice(EXCESSES), draw_frame(random))
+
+
 def draw_datagram(random):
     flags = random.choice([8, 8, 8, 0])
     return (bytes([flags, 0, 0, 0]) + (random.choice(VNIS) << 8).to_bytes(4) + draw_frame(random))[
@@ -68,7 +87,7 @@ def drive(loop, seed):
     runners = [segment.bind(segment.load_bank(Entries())) for segment in (Segment(timeless(seed)),)]
     for _ in range(150):
         tag, vni, cut = random.choice(TAGS), random.choice(VNIS), random.choice([None, None, None, -3])
-        match random.randrange(6):
+        match random.randrange(7):
             case 0:
                 rule = Rule(
                     frozenset(random.sample(range(3), 2)),
@@ -76,30 +95,41 @@ def drive(loop, seed):
                     random.choice([None, *runners]),
                     2,
                     large_bytes=(0xFFFF, 0, 50)[seed % 3],
+                    ordering=draw_ordering(random),
                 )
                 loop.set_rule(tag, rule if random.random() < 0.9 else None)
                 loop.set_sampled(random.choice(TAGS), random.random() < 0.4)
             case 1:
                 bounds = tuple(sorted(random.getrandbits(32) for _ in range(random.randrange(4))))
                 rule = IngressRule(
-                    tag, bounds, draw_exits(random), random.choice([70, 1500]), 99, seed % 3 * 20
+                    tag,
+                    bounds,
+                    draw_exits(random),
+                    random.choice([70, 1500]),
+                    99,
+                    seed % 3 * 20,
+                    random.choice([None, Lanes.of(2, 7, len(bounds) + 1)]),
                 )
                 loop.set_ingress(vni, rule if random.random() < 0.9 else None)
             case 2:
-                tags = [random.choice(TAGS) | random.choice(MARKS) for _ in range(20)]
-                batch = b"".join(record(tag, draw_frame(random)) for tag in tags)
+                batch = b"".join(draw_record(random) for _ in range(25))
                 loop.process(random.randrange(3), memoryview(batch)[:cut])
             case 3:
                 loop.keep_strays(seed % 3 * 1000)
                 loop.enter(
-                    b"".join(record(random.choice(MARKS), draw_datagram(random)) for _ in range(20))[:cut]
+                    b"".join(record(random.choice(EXCESSES), draw_datagram(random)) for _ in range(20))[:cut]
                 )
             case 4:
-                seen.append(loop.take())
+                seen.append(outlets := loop.take())
+                seen += [loop.with_markers(1, records, origins) for _, records, origins in outlets]
             case 5:
                 for counted_tag, event, count in loop.take_counts():
                     counts[counted_tag, event] += count
                 seen.append(dict(counts))
+            case 6:
+                seen.append(snapshot := loop.marks(random.randrange(3)))
+                loop.merge_marks(random.randrange(4), snapshot)
+                loop.forget_marks(random.randrange(12))
     return seen
 
 
@@ -118,12 +148,15 @@ def test_the_native_loop_does_what_the_python_one_does(seed):
 def test_both_divide_and_readdress_a_batch_alike(seed):
     random = Random(seed)
     places = [(random.getrandbits(15), random.randrange(3)) for _ in range(random.choice([1, 4, 900]))]
-    records = b"".join(record(7 | random.choice(MARKS), draw_frame(random)) for _ in range(2000))
-    origins = array("Q", [origin(random.getrandbits(32), *random.choice(places)) for _ in range(2000)])
-    native, twin, batch = NativeLoop(48), PacketLoop(48), (records, origins.tobytes())
+    records = b"".join(record(7 | random.choice(EXCESSES), draw_frame(random)) for _ in range(2000))
+    origins = b"".join(
+        origin(random.getrandbits(32), *random.choice(places), draw_mark(random)) for _ in range(2000)
+    )
+    native, twin, batch = NativeLoop(48), PacketLoop(48), (records, origins)
     for most_bytes in (1, 700, PIECE_BYTES):
         assert native.divide(*batch, most_bytes) == twin.divide(*batch, most_bytes)
     assert native.readdress(*batch, 5, 6, Exit(1, 9, 70)) == twin.readdress(*batch, 5, 6, Exit(1, 9, 70))
+    assert native.sort_by_marks(*batch) == twin.sort_by_marks(*batch)
 
 
 def plain_socket():

@@ -21,7 +21,8 @@ from tasuki.entries import (
     View,
 )
 from tasuki.forwarding.feeds import Feed, take_feed
-from tasuki.forwarding.packets import MARKER, MARKER_BODY, REVISIONS, Event, Exit, PacketLoop, Rule, record
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import MARKER, REVISION_MARKER, REVISIONS, Event, Exit, Rule, record
 from tasuki.writes.log import compact, record_of
 from tests.support.machine_code import machine_code_of
 from tests.support.programs import samples
@@ -156,7 +157,7 @@ def test_both_loops_keep_each_packet_at_its_revision():
         loop.set_rule(1, Rule(frozenset({1}), {0: Exit(2, 5)}, runner))
         loop.set_rule(2, Rule(frozenset({1}), {0: Exit(2, 6)}))
         for frame in frames:
-            marker = record(MARKER, MARKER_BODY.pack(random.choice((1, 2)), random.randrange(13)))
+            marker = record(MARKER, REVISION_MARKER.pack(random.choice((1, 2)), random.randrange(13)))
             loop.process(1, marker * (random.random() < 0.3) + record(random.choice((1, 2)), frame) * 2)
         [(_, records, origins)] = loop.take()
         outcomes.append((loop.with_markers(2, records, origins), sorted(loop.take_counts())))

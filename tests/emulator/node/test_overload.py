@@ -14,16 +14,8 @@ from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.overload import Overload, heaviest, send_notices
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer, policer_of
 from tasuki.forwarding import Phase
-from tasuki.forwarding.packets import (
-    EXCESS,
-    MOST_EXCESS_S,
-    Event,
-    Exit,
-    PacketLoop,
-    Rule,
-    record,
-    split_records,
-)
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, Rule, record, split_records
 from tasuki.priorities import cores_for_nodes
 from tasuki.wire.overload import OverloadRelay, take_notices
 from tests.emulator.node.rig import Packet

@@ -31,7 +31,8 @@ from collections.abc import Callable
 from tasuki.emulator.datapath.interface import GATED, Datapath, Rate, TrafficClass, Upcall
 from tasuki.emulator.datapath.thread import PythonDatapath
 from tasuki.emulator.engine import NativeLoop
-from tasuki.forwarding.packets import Loop, PacketLoop
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import Loop
 
 NewDatapath = Callable[[int, float], tuple[Datapath, Loop]]
 """Is given the metadata budget in bytes and the fence time. Returns a running datapath and its loop."""

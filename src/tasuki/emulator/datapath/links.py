@@ -12,7 +12,6 @@ import contextlib
 import math
 import os
 import select
-from array import array
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -21,7 +20,16 @@ from tasuki.emulator.datapath.interface import Upcall
 from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
-from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, RECORD_HEADER, Exit, record, split_records
+from tasuki.forwarding.packets import (
+    EXCESS,
+    MARKER,
+    NO_TAG,
+    ORIGIN_BYTES,
+    RECORD_HEADER,
+    Exit,
+    record,
+    split_records,
+)
 from tasuki.p4 import Queue
 
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets,
@@ -154,18 +162,18 @@ class Link:
             self.probe()
         return self.credit.level if self._quiet() < _TRUST else 0
 
-    def send_packets(self, records: bytearray, origins: "array[int]") -> bool:
+    def send_packets(self, records: bytearray, origins: bytearray) -> bool:
         """Says whether an outlet's packets have gone. If not, they wait for the neighbour or for Python."""
         self.usable_credit()
         self._shed_excess(records, origins)
         if not records:
             return True
         self._sent_packet_bytes = _mean_size(self._sent_packet_bytes, records)
-        charged_bytes = len(records) - len(origins) * frames.LENGTH_BYTES
+        charged_bytes = len(records) - len(origins) // ORIGIN_BYTES * frames.LENGTH_BYTES
         needs_python = self._socket < 0 or self.queued or self.credit.level < charged_bytes
         self.waiting = needs_python or self._quiet() >= _TRUST or bool(self.unsent)
         if not self.waiting:
-            marked = self._shared.loop.with_markers(self._number, records, origins.tobytes())
+            marked = self._shared.loop.with_markers(self._number, records, bytes(origins))
             charged_bytes += len(marked) - len(records)
             self.waiting = not self._write_frame(frames.PACKETS, marked)
         if self.waiting:
@@ -176,23 +184,24 @@ class Link:
             self._tell(Upcall.SENT, bytes(records))
         return True
 
-    def _shed_excess(self, records: bytearray, origins: "array[int]") -> None:
+    def _shed_excess(self, records: bytearray, origins: bytearray) -> None:
         """Drops the newest packets beyond their demand, until the rest leave the link's reserve untouched."""
-        packets = list(zip(split_records(records), origins, strict=True))
+        each_origin = (origins[at : at + ORIGIN_BYTES] for at in range(0, len(origins), ORIGIN_BYTES))
+        packets = list(zip(split_records(records), each_origin, strict=True))
         room_bytes = min(self.credit.level, self.credit.depth) - self._reserve_bytes - self.queued_bytes
         room_bytes -= sum(RECORD_HEADER.size + len(p) for (tag, p), _ in packets if not tag & EXCESS)
-        shed = array("Q")
+        shed = bytearray()
         del records[:], origins[:]
         for (tag, packet), origin in packets:
             if tag & EXCESS:
                 room_bytes -= RECORD_HEADER.size + len(packet)
                 if room_bytes < 0:
-                    shed.append(origin)
+                    shed += origin
                     continue
             records += record(tag, packet)
-            origins.append(origin)
+            origins += origin
         if shed:
-            self._tell(Upcall.SHED, shed.tobytes())
+            self._tell(Upcall.SHED, bytes(shed))
 
     @property
     def is_clear(self) -> bool:

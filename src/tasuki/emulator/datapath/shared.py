@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from tasuki.emulator.datapath.interface import Upcall
-from tasuki.forwarding.packets import PacketLoop
+from tasuki.forwarding.loop import PacketLoop
 
 # How long a socket must have had more than one read could take, and how often Python is then told.
 _STANDING_S, _OVERLOADED_EVERY_S = 0.1, 0.08

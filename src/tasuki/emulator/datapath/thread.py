@@ -14,7 +14,8 @@ from tasuki.emulator.datapath.hosts import Intake, Policer, deliver
 from tasuki.emulator.datapath.interface import GATED, Rate, Upcall
 from tasuki.emulator.datapath.links import WATCH, Link
 from tasuki.emulator.datapath.shared import Bucket, Shared
-from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLET, MAY_GROW_OUTLET, PacketLoop
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLET, MAY_GROW_OUTLET
 from tasuki.p4 import Queue
 
 _FULLEST_SOCKET_DATAGRAMS = 1 << 18

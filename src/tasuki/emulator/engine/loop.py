@@ -1,4 +1,4 @@
-"""The native twin of `tasuki.forwarding.packets.PacketLoop`."""
+"""The native twin of `tasuki.forwarding.loop.PacketLoop`."""
 
 from array import array
 from collections.abc import Iterable, Mapping
@@ -37,6 +37,11 @@ class NativeLoop:
         sources, exits = _words(rule.sources), _exits(rule.exits)
         limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
         self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits)
+        if machine:
+            order = rule.ordering
+            self._loop.set_ordering(
+                tag, _words(order.tables), order.earlier_passes, order.group, order.makes_copies
+            )
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._earlier_counts += self._loop.remove(_VNI_KEY | vni)
@@ -44,6 +49,8 @@ class NativeLoop:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
             limits = rule.too_big, rule.most_bytes, False, False, rule.most_bytes - rule.growth_bytes
             self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, *limits)
+            if rule.lanes:
+                self._loop.set_lanes(_VNI_KEY | vni, rule.lanes.first, rule.lanes.numbers)
 
     def keep_strays(self, room_bytes: int, /) -> None:
         self._loop.keep_strays(room_bytes)
@@ -66,6 +73,15 @@ class NativeLoop:
     def forget_markers(self, link: int, /) -> None:
         self._loop.forget_markers(link)
 
+    def marks(self, table: int, /) -> bytes:
+        return self._loop.marks(table)
+
+    def merge_marks(self, table: int, snapshot: bytes, /) -> None:
+        self._loop.merge_marks(table, snapshot)
+
+    def forget_marks(self, table: int, /) -> None:
+        self._loop.forget_marks(table)
+
     def begin_turn(self) -> None:
         self._loop.begin_turn()
 
@@ -82,6 +98,9 @@ class NativeLoop:
 
     def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]:
         return _native.shed_excess_of_batch(records, origins, room_bytes)
+
+    def sort_by_marks(self, records: bytes, origins: bytes, /) -> tuple[bytes, bytes]:
+        return _native.sort_batch_by_marks(records, origins)
 
     def take_counts(self) -> list[tuple[int, int, int]]:
         """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""

@@ -5,7 +5,7 @@ from collections.abc import Container, Iterator
 from tasuki.errors import InputError
 from tasuki.forwarding.entries import Deliver, Ingress, Resume, Run
 from tasuki.forwarding.node import NodeRoutes
-from tasuki.forwarding.packets import ORIGIN_SHIFT, TAGS
+from tasuki.forwarding.packets import GROUPS, TAGS
 
 
 def check_routes(
@@ -29,9 +29,7 @@ def _faults(routes: NodeRoutes, node: str, neighbours: Container[str], used: Con
         ):
             yield f"cannot resume entry {resume.entry} of generation {resume.generation}"
         yield from (f"hears from {s}, which is no neighbour" for s in entry.sources if s not in neighbours)
-        yield from (
-            f"cannot have group {group}" for group in entry.groups if not 0 <= group < 1 << ORIGIN_SHIFT
-        )
+        yield from (f"cannot have group {group}" for group in entry.groups if not 0 <= group < GROUPS)
         for hop in (hop for group in entry.groups.values() for hop in group):
             if hop.node not in neighbours:
                 yield f"sends to {hop.node}, which is no neighbour"

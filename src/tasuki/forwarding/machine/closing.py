@@ -425,7 +425,8 @@ class Closing:
 
     def export(self, updates: Iterable[Update]) -> None:
         for update in updates:
-            self._pass_on(update.export, update.message())
+            marks = self._traffic.marks.export(update.register)
+            self._pass_on(update.export, replace(update.message(), marks=marks))
 
     def _pass_on(self, vertex: Vertex, writes: Writes) -> None:
         if hop := vertex.hop_for_writes:

@@ -15,6 +15,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Ingress, Register, Run
+from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.dead_ends import DeadEnds
@@ -54,7 +55,7 @@ from tasuki.forwarding.messages import (
     Writes,
 )
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress, SenderRule
-from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
+from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.sampling import SegmentRun
 
@@ -102,8 +103,8 @@ class NodeMachine:
         """
         self._name = name
         self._segments, self._digests = segments, digests
-        self._registers = Registers(new_cells, new_buckets or new_cells)
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
+        self._registers = Registers(new_cells, new_buckets or new_cells, self._traffic.marks)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
         self._generations = self._traffic.generations

@@ -23,6 +23,7 @@ from tasuki.forwarding.entries import (
     Run,
 )
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.marks import Lanes
 from tasuki.forwarding.messages import Refuse, Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
@@ -103,6 +104,7 @@ class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`.
 
     A `Run` that `lacks_cells` buffers its packets, until it has them or a later generation takes over.
+    A resumed one `is_unsorted` until it first lets them go.
     An `Ingress` that `has_backlog` buffers them behind older ones of its port. See `traffic/ports.py`.
     At both ends of a hand-over, `attempt` is the last repetition of it that is over. On a route of register
     writes, `break_before` and `break_after` are the relays between it and the nearest dead link, if any.
@@ -135,8 +137,10 @@ class Vertex:
         "is_a_dead_end",
         "is_held_back",
         "is_owner",
+        "is_unsorted",
         "is_waking",
         "lacks_cells",
+        "lanes",
         "received_from",
         "registers",
         "runner",
@@ -162,6 +166,7 @@ class Vertex:
         self.gate: Gate | None = None
         self.gated_packets = 0
         self.holding = False
+        self.is_unsorted = isinstance(action, Run) and action.is_resumed
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
         self.lacks_cells = self.has_backlog = False
@@ -178,6 +183,9 @@ class Vertex:
         self.closed = False
         self.has_refused = self.has_softened = False
         self.vni = self.port.vni if isinstance(action, Ingress) and not self.port.is_cpu else None
+        self.lanes: Lanes | None = None
+        if isinstance(action, Ingress) and self.ordered_groups:
+            self.lanes = Lanes.of(generation.number, action.port, len(action.shares))
 
     @property
     def port(self) -> Port:

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
-from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, RELEASED, Loop, split_origin
+from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, RELEASED, Loop, split_origins
 
 NO_DEPLOYMENT = ""
 # About what Python needs to keep an item, besides its contents.
@@ -39,10 +39,10 @@ class Batch(NamedTuple):
     @property
     def place(self) -> tuple[int, int]:
         """The tag that its first packet had on this node, and the group it took. A *piece* has only one."""
-        return split_origin(memoryview(self.origins).cast("Q")[0])[1:]
+        return next(split_origins(self.origins))[1:3]
 
     def tags(self) -> Iterator[int]:
-        return (split_origin(each)[1] for each in memoryview(self.origins).cast("Q"))
+        return iter(memoryview(self.origins).cast("H")[1 :: ORIGIN_BYTES // 2])
 
     def pieces(self, loop: Loop, most_bytes: int = PIECE_BYTES) -> list["Batch"]:
         return [Batch(*piece) for piece in loop.divide(*self, most_bytes)]

@@ -15,6 +15,7 @@ from typing import NamedTuple, Protocol, cast
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import Order, Stamp, Writes
 from tasuki.forwarding.pages import Page
 from tasuki.p4 import BUCKETS_PREFIX, is_added
@@ -141,7 +142,8 @@ class _Array:
 class Registers:
     """Each method that gives updates expects `note_use` to have been told of every packet run so far."""
 
-    def __init__(self, new_cells: NewCells, new_buckets: NewCells) -> None:
+    def __init__(self, new_cells: NewCells, new_buckets: NewCells, marks: Marks) -> None:
+        self.marks = marks
         self._new_cells, self._new_buckets = new_cells, new_buckets
         self._arrays: dict[str, _Array] = {}
         self._kept: Collection[str] = ()
@@ -430,6 +432,7 @@ class Registers:
     def apply(self, writes: Writes) -> list[Update]:
         """Takes imported writes if they are newer, and passes them on."""
         array = self._arrays[writes.register]
+        self.marks.apply(writes.register, writes.marks)
         if writes.stamp <= array.stamp:
             return []
         array.cells.apply(writes.cells, replace=writes.replace)
@@ -454,6 +457,7 @@ class Registers:
     def _drop_if_unwanted(self, array: _Array) -> None:
         if not array.users and array.register.id not in self._kept:
             self._arrays.pop(array.register.id, None)
+            self.marks.forget(array.register.id)
 
     def _arrays_of(self, vertex: Vertex) -> list[_Array]:
         return [self._arrays[register.id] for register in vertex.registers if register.id in self._arrays]

@@ -77,7 +77,10 @@ class Protector:
         traffic: Traffic,
         hosts: Sequence[Hosts],
         closed: frozenset[str],
+        stateful_segments: frozenset[int],
     ) -> None:
+        self._stateful_segments = stateful_segments
+        self._lane = 0  # That of the ECMP path which is being added.
         self._closed = closed
         self._graph = graph
         self._finder = finder
@@ -103,6 +106,7 @@ class Protector:
         tail_mbps = {
             port: ecmp_path.share * mbps for port, mbps in self._traffic.mbps[ecmp_path.port].items()
         }
+        self._lane += 1
         course: _Course | None = None
         entrance: NextHops = ()
         for earlier_passes in reversed(range(self._traffic.passes)):
@@ -125,7 +129,10 @@ class Protector:
         first_port = PASS_PORT if course.earlier_passes else course.ecmp_path.port
         is_standby = host == self._hosts[segment].standby
         run = Run(segment, 0 if segment else first_port, is_standby, course.earlier_passes)
-        return self._graph.add(host, run, groups)
+        # Links count each tag's packets to know their marks, so a lane shares no entry before a register.
+        return self._graph.add(
+            host, run, groups, lane=self._lane if segment in self._stateful_segments else None
+        )
 
     def _protected_leg(self, course: _Course, segment: int, leg: Path) -> NextHops:
         """Adds the vertices of one leg, each with a bypass, and returns the next hops of its start."""

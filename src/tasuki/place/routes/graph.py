@@ -21,12 +21,16 @@ _FORWARD = Forward()
 
 
 class Vertex(NamedTuple):
-    """An entry that names its next hops by their numbers in the graph."""
+    """An entry that names its next hops by their numbers in the graph.
+
+    Vertices that differ only in their `lane` are separate entries.
+    """
 
     node: str
     action: Action
     groups: NextHopGroups
     watched: bool = False
+    lane: int | None = None
 
 
 class Graph:
@@ -37,9 +41,9 @@ class Graph:
         self.counts: dict[str, int] = defaultdict(int)
         self._numbers: dict[Vertex, int] = {}
 
-    def add(self, node: str, action: Action, groups: NextHopGroups = ()) -> int:
+    def add(self, node: str, action: Action, groups: NextHopGroups = (), *, lane: int | None = None) -> int:
         """Returns the number of this vertex, which is added unless the graph has it already."""
-        vertex = Vertex(node, action, groups)
+        vertex = Vertex(node, action, groups, lane=lane)
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
             self.vertices.append(vertex)

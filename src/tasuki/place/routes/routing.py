@@ -287,7 +287,9 @@ class _Draft:
     ) -> Failures:
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ledger.add(self._load)
-        protector = Protector(graph, self._finder, ledger, self._traffic, self._hosts, closed)
+        protector = Protector(
+            graph, self._finder, ledger, self._traffic, self._hosts, closed, self._chain.stateful_segments
+        )
         entrances: list[tuple[EcmpPath, NextHops]] = []
         for port, own in ecmp_paths.items():
             pairs = zip(self.ecmp_paths, self._ways_back, strict=True)

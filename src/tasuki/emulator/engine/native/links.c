@@ -157,7 +157,7 @@ static void shed_excess(Datapath *self, Link *link, Outlet *outlet) {
     if (room_bytes >= outlet->excess_bytes)
         return;
     Frame rest = contents(outlet->records), packet;
-    u64 *origins = (u64 *)outlet->origins.bytes, *kept_origins = origins;
+    Origin *origins = (Origin *)outlet->origins.bytes, *kept_origins = origins;
     Buffer shed = {0};
     outlet->records.used = outlet->excess_bytes = 0;
     for (u16 tag; next_record(&rest, &tag, &packet); origins++) {
@@ -185,7 +185,7 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
     if (!records.length)
         return true;
     note_size(&link->sent_packet_bytes, records);
-    double charged_bytes = records.length - outlet->origins.used / sizeof(u64) * LENGTH_BYTES;
+    double charged_bytes = records.length - outlet->origins.used / sizeof(Origin) * LENGTH_BYTES;
     bool needs_python = link->socket < 0 || link->queued || link->credit.level < charged_bytes;
     link->waiting = needs_python || !is_trusted(self, link) || link->unsent.used;
     if (!link->waiting) {

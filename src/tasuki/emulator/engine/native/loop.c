@@ -1,13 +1,20 @@
-/* The twin of tasuki.forwarding.packets.PacketLoop, which is the one to read first. */
+/* The twin of tasuki.forwarding.loop.PacketLoop, which is the one to read first. */
 #include "loop.h"
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14, RELEASED = 0 };
-enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
+enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256, MOST_MARK_TABLES = 1 << 20 };
 enum { SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
 static const double MOST_EXCESS_S = 0.1, BURST_S = 1, MOST_SAVED_S = 600;
 static const double MOST_RUN_S = 0.025, RUN_S_PER_BYTE = 16e-9, LONGEST_TURN_S = 0.1;
 /* A run that seems to have taken longer may have lost its core on the way. */
 static const double SURELY_RUN_S = 0.0005;
+
+/* All that goes with a packet but its frame. `excess` is EXCESS or 0. */
+typedef struct {
+    u16 excess;
+    u32 revision;
+    Mark mark;
+} Label;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
     Rule **place = &self->buckets[(u64)key % BUCKET_COUNT];
@@ -65,34 +72,34 @@ void loop_shrink(Loop *self) {
     release(&self->marked);
 }
 
-static inline void add_packet(Outlet *outlet, u16 tag, Frame packet, u64 origin) {
+static inline void add_packet(Outlet *outlet, u16 tag, Frame packet, Origin origin) {
     append_record(&outlet->records, tag, packet);
     append(&outlet->origins, &origin, sizeof origin);
     if (tag & EXCESS)
         outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
 }
 
-static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {
+static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
     size_t place = exit->place;
     bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
     Outlet *outlet = is_open ? &self->outlets[place] : open_outlet(self, exit);
-    add_packet(outlet, exit->tag | mark, packet, (u64)revision << 32 | (u32)rule->tag << 16 | (u16)exit->group);
+    add_packet(outlet, exit->tag | label.excess, packet, (Origin){exit->group, rule->tag, label.revision, label.mark});
 }
 
-static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {
+static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
     if (!exit || exit->outlet == NO_OUTLET)
         count(self, rule, NO_PATH);
     else if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
         count(self, rule, TOO_BIG);
     else {
         exit->departures++;
-        put_out(self, rule, exit, packet, mark, revision);
+        put_out(self, rule, exit, packet, label);
     }
 }
 
 static void sample(Loop *self, Rule *rule, i64 kind, Frame frame) {
     frame.length = kind == SAMPLE_DROP ? 0 : Py_MIN(frame.length, LARGEST_PACKET_BYTES);
-    put_out(self, rule, &(Exit){.outlet = SAMPLES_OUTLET, .tag = kind}, frame, 0, 0);
+    put_out(self, rule, &(Exit){.outlet = SAMPLES_OUTLET, .tag = kind}, frame, (Label){0});
 }
 
 static void trace(Loop *self, Rule *rule, i64 outlet, u64 outcome, Frame came) {
@@ -100,10 +107,10 @@ static void trace(Loop *self, Rule *rule, i64 outlet, u64 outcome, Frame came) {
     if (outlet == GROWN_OUTLET && open_outlet(self, &exit)->records.used >= COPIED_BYTES)
         return;
     u64 body[] = {htole64(outcome), htole64(fingerprint(came)), htole64(rule->in_port)};
-    put_out(self, rule, &exit, (Frame){(u8 *)body, sizeof body}, 0, 0);
+    put_out(self, rule, &exit, (Frame){(u8 *)body, sizeof body}, (Label){0});
 }
 
-static inline void leave_segment(Loop *self, Rule *rule, Packet packet, Frame came, u16 mark, u32 revision) {
+static inline void leave_segment(Loop *self, Rule *rule, Packet packet, Frame came, Label label) {
     Exit *exit = find_exit(rule, packet.port);
     count(self, rule, RAN);
     if (rule->is_sampled)
@@ -117,7 +124,8 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, Frame ca
     else if ((i64)packet.carried_bytes > self->most_carried_bytes)
         count(self, rule, OVER_BUDGET);
     else {
-        leave(self, rule, exit, packet.frame, mark, revision);
+        label.mark = (i64)packet.port == rule->ordered_group ? give_mark(&rule->renumbering) : (Mark){0};
+        leave(self, rule, exit, packet.frame, label);
         if (exit->outlet != NO_OUTLET && (i64)packet.frame.length > exit->most_bytes)
             trace(self, rule, GROWN_OUTLET, packet.frame.length, came);
         else if (exit->outlet != NO_OUTLET && (i64)packet.frame.length > rule->large_bytes)
@@ -130,7 +138,7 @@ typedef struct {
     Packet packets[LANES];
     Frame came[LANES];
     Rule *rules[LANES];
-    u16 marks[LANES];
+    Label labels[LANES];
     size_t count, excess_count, bytes;
     u64 revision;
     double cpu_s; /* the thread's processor time when that was last read, or 0 */
@@ -191,9 +199,10 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
     machine_run(gathered->rules[0]->machine, gathered->packets, gathered->count, now_us);
     if (gathered->excess_count)
         self->excess_s += cpu_clock() - started_s;
-    for (size_t lane = 0; lane < gathered->count; lane++)
-        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->came[lane], gathered->marks[lane],
-                      gathered->revision);
+    for (size_t lane = 0; lane < gathered->count; lane++) {
+        take_mark(&gathered->rules[lane]->renumbering, gathered->labels[lane].mark);
+        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->came[lane], gathered->labels[lane]);
+    }
     charge_time(self, gathered, gathered->rules[0], started_at, gathered->bytes);
     gathered->count = gathered->excess_count = gathered->bytes = 0;
     self->ran = true;
@@ -214,20 +223,21 @@ static bool spend(Allowance *self, size_t length, u64 now_us, bool is_copy) {
     return true;
 }
 
-static void run_with_copies(Loop *self, Rule *rule, Frame frame, u16 mark, u64 revision, u64 now_us) {
+static void run_with_copies(Loop *self, Rule *rule, Frame frame, Label label, u64 revision, u64 now_us) {
     Machine *machine = rule->machine;
     Packet packet = {.port = rule->in_port, .frame = frame};
-    double started_s = mark ? cpu_clock() : 0;
+    double started_s = label.excess ? cpu_clock() : 0;
     machine->revision = revision;
     machine_run(machine, &packet, 1, now_us);
     self->ran = true;
+    take_mark(&rule->renumbering, label.mark);
     for (bool is_copy = false;; is_copy = true) {
         size_t length = packet.port == NO_PORT ? 0 : packet.frame.length;
-        bool is_over = !mark && !spend(&machine->allowance, length, now_us, is_copy);
+        bool is_over = !label.excess && !spend(&machine->allowance, length, now_us, is_copy);
         if (is_over && is_copy)
-            mark = EXCESS, started_s = cpu_clock();
-        leave_segment(self, rule, packet, frame, mark, revision);
-        if (!*machine->waiting_copies || (mark && self->excess_s + cpu_clock() - started_s > MOST_EXCESS_S))
+            label.excess = EXCESS, started_s = cpu_clock();
+        leave_segment(self, rule, packet, frame, label);
+        if (!*machine->waiting_copies || (label.excess && self->excess_s + cpu_clock() - started_s > MOST_EXCESS_S))
             break;
         packet = (Packet){.frame = frame};
         machine_run_copy(machine, &packet);
@@ -235,7 +245,7 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, u16 mark, u64 r
     }
     rule->counts[REPLICATED] += *machine->waiting_copies;
     rule->counts[OVER_DEMAND] += *machine->waiting_copies;
-    if (mark)
+    if (label.excess)
         self->excess_s += cpu_clock() - started_s;
 }
 
@@ -249,9 +259,32 @@ static inline bool admit(Loop *self, Rule *rule, i64 link) {
     return false;
 }
 
+static inline Buffer *mark_table(Loop *self, i64 number) {
+    while (self->mark_tables.used <= (u64)number % MOST_MARK_TABLES * sizeof(Buffer))
+        append(&self->mark_tables, &(Buffer){0}, sizeof(Buffer));
+    return (Buffer *)self->mark_tables.bytes + (u64)number % MOST_MARK_TABLES;
+}
+
+static inline bool is_in_order(Loop *self, Rule *rule, Mark mark) {
+    for (size_t i = 0; i < rule->table_count; i++)
+        if (!admit_mark(mark_table(self, rule->tables[i]), mark, rule->earlier_passes))
+            return false;
+    return true;
+}
+
 /* Markers */
 
-enum { MARKER_BYTES = 6, MOST_LINKS = 1 << 16 };
+typedef struct __attribute__((packed)) {
+    u16 tag;
+    u32 revision;
+} RevisionMarker;
+
+typedef struct __attribute__((packed)) {
+    u16 tag;
+    u64 lane, number;
+} MarkMarker;
+
+enum { MOST_LINKS = 1 << 16 };
 
 static Markers *markers_of(Loop *self, i64 link) {
     while (self->markers.used <= (u64)link % MOST_LINKS * sizeof(Markers))
@@ -260,36 +293,63 @@ static Markers *markers_of(Loop *self, i64 link) {
 }
 
 /* Pages that no tag touches cost nothing. */
-static void note_marker(u32 **revisions, u16 tag, u32 revision) {
-    if (!*revisions && !(*revisions = calloc(EXCESS, sizeof **revisions)))
+static inline Expected *expected_of(Expected **by_tag, u16 tag) {
+    if (!*by_tag && !(*by_tag = calloc(EXCESS, sizeof **by_tag)))
         abort();
-    (*revisions)[tag & ~EXCESS] = revision;
+    return *by_tag + (tag & ~EXCESS);
 }
 
-static inline u32 last_marker(const u32 *revisions, u16 tag) {
-    return revisions ? revisions[tag & ~EXCESS] : 0;
+/* False if a record is no marker. */
+static inline bool read_marker(Markers *markers, Frame body) {
+    if (body.length == sizeof(RevisionMarker)) {
+        const RevisionMarker *marker = (const RevisionMarker *)body.bytes;
+        expected_of(&markers->received, le16toh(marker->tag))->revision = le32toh(marker->revision);
+    } else if (body.length == sizeof(MarkMarker)) {
+        const MarkMarker *marker = (const MarkMarker *)body.bytes;
+        Mark mark = {le64toh(marker->lane), le64toh(marker->number)};
+        expected_of(&markers->received, le16toh(marker->tag))->mark = mark;
+    } else
+        return false;
+    return true;
+}
+
+static inline Label count_arrival(Markers *markers, u16 tag) {
+    if (!markers->received)
+        return (Label){.excess = tag & EXCESS};
+    Expected *expected = expected_of(&markers->received, tag);
+    Label label = {tag & EXCESS, expected->revision, expected->mark};
+    expected->mark = following(label.mark);
+    return label;
+}
+
+static void write_markers(Buffer *out, u16 tag, Expected expected, Origin origin) {
+    RevisionMarker revision = {htole16(tag), htole32(origin.revision)};
+    MarkMarker mark = {htole16(tag), htole64(origin.mark.lane), htole64(origin.mark.number)};
+    if (origin.revision != expected.revision)
+        append_record(out, MARKER, (Frame){(u8 *)&revision, sizeof revision});
+    if (!is_same_mark(origin.mark, expected.mark))
+        append_record(out, MARKER, (Frame){(u8 *)&mark, sizeof mark});
 }
 
 Frame loop_with_markers(Loop *self, i64 link, Frame records, Frame origins) {
     Markers *markers = markers_of(self, link);
-    const u64 *origin = (const u64 *)origins.bytes, *end = origin + origins.length / sizeof(u64);
-    u64 any = 0;
-    for (const u64 *each = origin; each < end; each++)
-        any |= *each;
-    if (!(any >> 32) && !markers->sent)
+    const Origin *origin = (const Origin *)origins.bytes, *end = origin + origins.length / sizeof(Origin);
+    u64 any = markers->sent != NULL;
+    for (const Origin *each = origin; each < end && !any; each++)
+        any = each->revision | each->mark.lane | each->mark.number;
+    if (!any)
         return records;
     Frame rest = records, uncopied = records, packet;
     self->marked.used = 0;
     for (u16 tag; origin < end && next_record(&rest, &tag, &packet); origin++) {
-        u32 revision = *origin >> 32;
-        if (revision == last_marker(markers->sent, tag))
-            continue;
-        note_marker(&markers->sent, tag, revision);
-        size_t before = packet.bytes - RECORD_HEADER_BYTES - uncopied.bytes;
-        u8 marker[MARKER_BYTES] = {tag, (tag & ~EXCESS) >> 8, revision, revision >> 8, revision >> 16, revision >> 24};
-        append(&self->marked, uncopied.bytes, before);
-        append_record(&self->marked, MARKER, (Frame){marker, sizeof marker});
-        uncopied = from(uncopied, before);
+        Expected *expected = expected_of(&markers->sent, tag);
+        if (origin->revision != expected->revision || !is_same_mark(origin->mark, expected->mark)) {
+            size_t before = packet.bytes - RECORD_HEADER_BYTES - uncopied.bytes;
+            append(&self->marked, uncopied.bytes, before);
+            write_markers(&self->marked, tag & ~EXCESS, *expected, *origin);
+            uncopied = from(uncopied, before);
+        }
+        *expected = (Expected){origin->revision, following(origin->mark)};
     }
     if (!self->marked.used)
         return records;
@@ -322,23 +382,21 @@ void loop_process(Loop *self, i64 link, Frame records) {
     Rule *shown = NULL; /* the one whose queues a machine was last given */
     Frame frame;
     for (u16 tag; next_record(&records, &tag, &frame);) {
-        if (tag == MARKER && frame.length == MARKER_BYTES) {
-            const u8 *at = frame.bytes;
-            note_marker(&markers->received, at[0] | at[1] << 8, at[2] | at[3] << 8 | at[4] << 16 | (u32)at[5] << 24);
+        if (tag == MARKER && read_marker(markers, frame))
             continue;
-        }
+        Label label = count_arrival(markers, tag);
         Rule *rule = *find_rule(self, tag & ~EXCESS);
         if (!admit(self, rule, link)) {
             count(self, &self->untagged, UNKNOWN_TAG);
             continue;
         }
-        u64 revision = last_marker(markers->received, tag);
+        u64 revision = label.revision;
         if (rule->machine && tag & EXCESS && (rule->sheds_excess || self->excess_s > MOST_EXCESS_S)) {
             count(self, rule, OVER_DEMAND);
             continue;
         }
         if (rule->machine && rule->may_defer && is_out_of_time(self, rule->machine, link)) {
-            put_out(self, rule, &(Exit){.outlet = DEFERRED_OUTLET, .tag = rule->tag}, frame, tag & EXCESS, revision);
+            put_out(self, rule, &(Exit){.outlet = DEFERRED_OUTLET, .tag = rule->tag}, frame, label);
             self->has_deferred = true;
             continue;
         }
@@ -346,11 +404,16 @@ void loop_process(Loop *self, i64 link, Frame records) {
             count(self, rule, TOO_LATE);
             continue;
         }
+        if (rule->machine && !is_in_order(self, rule, label.mark)) {
+            count(self, rule, OVERTAKEN);
+            continue;
+        }
+        label.revision = revision;
         if (gathered.count && (gathered.count == LANES || gathered.rules[0]->machine != rule->machine ||
                                gathered.revision != revision || rule->is_sampled))
             run(self, &gathered, now_us);
         if (!rule->machine) {
-            leave(self, rule, find_exit(rule, 0), frame, tag & EXCESS, revision);
+            leave(self, rule, find_exit(rule, 0), frame, label);
             continue;
         }
         if (rule->is_sampled)
@@ -362,7 +425,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
         }
         if (rule->machine->waiting_copies) {
             double started_at = start_timing(&gathered);
-            run_with_copies(self, rule, frame, tag & EXCESS, revision, now_us);
+            run_with_copies(self, rule, frame, label, revision, now_us);
             charge_time(self, &gathered, rule, started_at, frame.length);
             continue;
         }
@@ -371,7 +434,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
         gathered.excess_count += tag >= EXCESS;
         gathered.packets[gathered.count] = (Packet){.port = rule->in_port, .frame = frame};
         gathered.came[gathered.count] = frame;
-        gathered.marks[gathered.count] = tag & EXCESS;
+        gathered.labels[gathered.count] = label;
         gathered.rules[gathered.count++] = rule;
     }
     if (gathered.count)
@@ -380,13 +443,13 @@ void loop_process(Loop *self, i64 link, Frame records) {
         count(self, &self->untagged, MALFORMED);
 }
 
-void loop_enter(Loop *self, Frame datagram, u16 mark) {
+void loop_enter(Loop *self, Frame datagram, u16 excess) {
     Frame frame = from(datagram, VXLAN_HEADER_BYTES);
     bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
     Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
     if (!rule && is_vxlan && self->stray_room_bytes > 0) {
         self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
-        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), mark, datagram, 0);
+        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), excess, datagram, (Origin){0});
         return;
     }
     if (!rule) {
@@ -395,16 +458,22 @@ void loop_enter(Loop *self, Frame datagram, u16 mark) {
     }
     count(self, rule, ENTERED);
     if ((i64)frame.length > rule->too_big.most_bytes) {
-        put_out(self, rule, &rule->too_big, frame, mark, 0);
+        put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
         return;
     }
     if ((i64)frame.length > rule->large_bytes)
-        put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, 0, 0);
+        put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, (Label){0});
     size_t group = 0;
     for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
         if (rule->numbers[group] > hash)
             break;
-    leave(self, rule, find_exit(rule, group), frame, mark, 0);
+    Label label = {.excess = excess};
+    if (group < rule->lane_numbers.len / sizeof(u64)) {
+        u64 *next = (u64 *)rule->lane_numbers.buf + group;
+        label.mark = (Mark){rule->first_lane | group << GROUP_SHIFT, *next};
+        *next = following(label.mark).number;
+    }
+    leave(self, rule, find_exit(rule, group), frame, label);
 }
 
 const Exit *loop_next_hop(Loop *self, i64 link, u16 tag) {
@@ -433,19 +502,19 @@ static Rule *rule_with_tag(Loop *self, i64 tag) {
 }
 
 /* Sends a packet to the first live exit of its group. False if there is none. */
-static bool take_backup(Loop *self, Buffer dead, i64 outlet, u64 origin, Frame packet, u16 mark) {
-    Rule *rule = rule_with_tag(self, (u16)(origin >> 16));
+static bool take_backup(Loop *self, Buffer dead, i64 outlet, Origin origin, Frame packet, u16 excess) {
+    Rule *rule = rule_with_tag(self, origin.tag);
     Exit *taken = NULL;
     for (size_t i = 0; rule && i < rule->exit_count; i++) {
         Exit *exit = &rule->exits[i];
-        if (exit->group != (u16)origin)
+        if (exit->group != origin.group)
             continue;
         if (exit->outlet == outlet)
             taken = exit;
         else if (taken && !is_among(dead, exit->outlet)) {
             mark_counted(self, rule);
             taken->departures--;
-            leave(self, rule, exit, packet, mark, origin >> 32);
+            leave(self, rule, exit, packet, (Label){excess, origin.revision, origin.mark});
             return true;
         }
     }
@@ -457,7 +526,7 @@ static void fail_over(Loop *self, Outlet *outlet, Buffer dead) {
     outlet->records = outlet->origins = (Buffer){0};
     loop_clear_outlet(self, outlet);
     Frame rest = contents(failed.records), packet;
-    u64 *origin = (u64 *)failed.origins.bytes;
+    Origin *origin = (Origin *)failed.origins.bytes;
     for (u16 tag; next_record(&rest, &tag, &packet); origin++)
         if (!take_backup(self, dead, failed.number, *origin, packet, tag & EXCESS))
             add_packet(open_outlet(self, &(Exit){.outlet = failed.number}), tag, packet, *origin);
@@ -580,6 +649,8 @@ static void drop_rule(Rule **place) {
     Rule *rule = *place;
     *place = rule->next;
     Py_XDECREF(rule->machine);
+    PyBuffer_Release(&rule->lane_numbers);
+    PyMem_Free(rule->tables);
     PyMem_Free(rule);
 }
 
@@ -593,7 +664,7 @@ static PyObject *loop_remove(Loop *self, PyObject *key) {
 }
 
 static PyObject *loop_add(Loop *self, PyObject *arguments) {
-    Rule head = {.large_bytes = LARGEST_PACKET_BYTES};
+    Rule head = {.large_bytes = LARGEST_PACKET_BYTES, .ordered_group = -1};
     PyObject *machine;
     const char *numbers, *exits;
     Py_ssize_t numbers_bytes, exits_bytes;
@@ -621,6 +692,72 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     Rule **place = find_rule(self, rule->key);
     rule->next = *place;
     *place = rule;
+    Py_RETURN_NONE;
+}
+
+static Rule *rule_to_change(Loop *self, i64 key) {
+    Rule *rule = *find_rule(self, key);
+    if (!rule)
+        PyErr_SetString(PyExc_KeyError, "there is no such rule");
+    return rule;
+}
+
+static PyObject *set_ordering(Loop *self, PyObject *arguments) {
+    i64 tag, earlier_passes, group;
+    Frame tables;
+    int makes_copies;
+    Rule *rule;
+    if (!loop_is_ours(self) ||
+        !PyArg_ParseTuple(arguments, "Ly#LLp", &tag, &tables.bytes, &tables.length, &earlier_passes, &group, &makes_copies) ||
+        !(rule = rule_to_change(self, tag)))
+        return NULL;
+    i64 *numbers = PyMem_Realloc(rule->tables, tables.length);
+    if (!numbers)
+        return PyErr_NoMemory();
+    rule->tables = memcpy(numbers, tables.bytes, tables.length);
+    rule->table_count = tables.length / sizeof(i64);
+    rule->earlier_passes = earlier_passes;
+    rule->ordered_group = group;
+    rule->renumbering.makes_copies = makes_copies;
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_lanes(Loop *self, PyObject *arguments) {
+    i64 key;
+    u64 first;
+    PyObject *numbers;
+    Rule *rule;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LKO", &key, &first, &numbers) ||
+        !(rule = rule_to_change(self, key)))
+        return NULL;
+    PyBuffer_Release(&rule->lane_numbers);
+    rule->lane_numbers = (Py_buffer){0};
+    rule->first_lane = first;
+    return PyObject_GetBuffer(numbers, &rule->lane_numbers, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *loop_marks(Loop *self, PyObject *arguments) {
+    i64 number;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &number))
+        return NULL;
+    Buffer *table = mark_table(self, number);
+    return PyBytes_FromStringAndSize((char *)table->bytes, table->used);
+}
+
+static PyObject *loop_merge_marks(Loop *self, PyObject *arguments) {
+    i64 number;
+    Frame snapshot;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "Ly#", &number, &snapshot.bytes, &snapshot.length))
+        return NULL;
+    merge_marks(mark_table(self, number), snapshot);
+    Py_RETURN_NONE;
+}
+
+static PyObject *loop_forget_marks(Loop *self, PyObject *arguments) {
+    i64 number;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &number))
+        return NULL;
+    release(mark_table(self, number));
     Py_RETURN_NONE;
 }
 
@@ -655,6 +792,9 @@ static void loop_dealloc(Loop *self) {
     }
     for (size_t link = 0; link < self->markers.used / sizeof(Markers); link++)
         forget_markers(markers_of(self, link));
+    FOR_EACH(Buffer, table, self->mark_tables)
+        release(table);
+    release(&self->mark_tables);
     release(&self->markers);
     release(&self->marked);
     free(self->outlets);
@@ -672,6 +812,11 @@ PyTypeObject LoopType = {
         {"add", (PyCFunction)loop_add, METH_VARARGS, NULL},
         {"set_most_carried", (PyCFunction)loop_set_most_carried, METH_VARARGS, NULL},
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
+        {"set_ordering", (PyCFunction)set_ordering, METH_VARARGS, NULL},
+        {"set_lanes", (PyCFunction)set_lanes, METH_VARARGS, NULL},
+        {"marks", (PyCFunction)loop_marks, METH_VARARGS, NULL},
+        {"merge_marks", (PyCFunction)loop_merge_marks, METH_VARARGS, NULL},
+        {"forget_marks", (PyCFunction)loop_forget_marks, METH_VARARGS, NULL},
         {"set_sampled", (PyCFunction)set_sampled, METH_VARARGS, NULL},
         {"keep_strays", (PyCFunction)keep_strays, METH_VARARGS, NULL},
         {"process", (PyCFunction)process, METH_VARARGS, NULL},

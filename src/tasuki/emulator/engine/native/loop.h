@@ -1,10 +1,10 @@
 /* The packet loop, as the datapath's thread sees it. None of these functions needs the GIL. */
 #pragma once
-#include "records.h"
+#include "marks.h"
 
 enum {
     ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
-    OVER_DEMAND, TOO_LATE, TOO_MANY_PASSES, CLONE_LOST, REPLICATED, RUN_US, ARRIVED,
+    OVER_DEMAND, TOO_LATE, TOO_MANY_PASSES, CLONE_LOST, OVERTAKEN, REPLICATED, RUN_US, ARRIVED,
     EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
 enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
@@ -26,6 +26,13 @@ typedef struct Rule {
     size_t number_count, exit_count;
     bool counted, is_sampled, may_defer, sheds_excess;
     u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
+    /* A segment checks marks against these tables. Only packets of `ordered_group` keep theirs. */
+    i64 *tables, earlier_passes, ordered_group;
+    size_t table_count;
+    Renumbering renumbering;
+    /* A VNI's first lane, or 0, and the next number of each. */
+    u64 first_lane;
+    Py_buffer lane_numbers;
 } Rule;
 
 /* Packets that wait to leave. `excess_bytes` is how much of `records` is beyond its demand. */
@@ -35,9 +42,15 @@ typedef struct {
     Buffer records, origins;
 } Outlet;
 
-/* By tag, the revision in a link's last marker each way. Either is NULL until there has been one. */
+/* What the next packet with some tag has, unless a marker goes ahead of it. */
 typedef struct {
-    u32 *sent, *received;
+    u32 revision;
+    Mark mark;
+} Expected;
+
+/* That by tag, for each direction of a link. Either is NULL until there has been a marker. */
+typedef struct {
+    Expected *sent, *received;
 } Markers;
 
 typedef struct {
@@ -58,11 +71,12 @@ typedef struct {
     Outlet *outlets;
     size_t outlet_count, outlet_room;
     Buffer markers, marked; /* `Markers` for each link, and what `loop_with_markers` last returned */
+    Buffer mark_tables;     /* A `Buffer` for each. See marks.h. */
 } Loop;
 
 void loop_process(Loop *, i64 link, Frame records);
 void loop_begin_turn(Loop *);
-void loop_enter(Loop *, Frame datagram, u16 mark);
+void loop_enter(Loop *, Frame datagram, u16 excess);
 
 /* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */
 Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);

@@ -229,6 +229,7 @@ static PyModuleDef definition = {
         {"divide_batch", divide_batch, METH_VARARGS, NULL},
         {"readdress_batch", readdress_batch, METH_VARARGS, NULL},
         {"shed_excess_of_batch", shed_excess_of_batch, METH_VARARGS, NULL},
+        {"sort_batch_by_marks", sort_batch_by_marks, METH_VARARGS, NULL},
         {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
         {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
         {"sift_packets", sift_packets, METH_VARARGS, NULL},

@@ -1,15 +1,15 @@
-/* Work on batches that wait outside the loop. The twins are `divide`, `readdress` and `shed_excess` of PacketLoop. */
-#include "records.h"
+/* Work on batches that wait outside the loop. The twins are methods of PacketLoop. */
+#include "marks.h"
 
 enum { REMEMBERED_PLACES = 1 << 10 };
 
-/* `place` is the low half of its packets' origins: their tag and group. */
+/* `place` is its packets' tag and group. */
 typedef struct {
     u32 place;
     Buffer records, origins;
 } Piece;
 
-static bool next_origin(Frame *rest, u64 *origin) {
+static bool next_origin(Frame *rest, Origin *origin) {
     if (rest->length < sizeof *origin)
         return false;
     memcpy(origin, rest->bytes, sizeof *origin);
@@ -62,12 +62,13 @@ PyObject *divide_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Buffer pieces = {0}, numbers = {0};
     size_t hints[REMEMBERED_PLACES] = {0};
     Frame unmeasured = records, their_origins = origins;
-    u64 origin;
+    Origin origin;
     u16 tag;
     while (next_record(&unmeasured, &tag, &packet) && next_origin(&their_origins, &origin)) {
         Py_ssize_t size = RECORD_HEADER_BYTES + packet.length;
-        size_t *hint = &hints[mix(0, (u32)origin) % REMEMBERED_PLACES];
-        size_t number = open_piece(&pieces, origin, Py_MAX(most_bytes - size, 0), hint);
+        u32 place = (u32)origin.tag << 16 | origin.group;
+        size_t *hint = &hints[mix(0, place) % REMEMBERED_PLACES];
+        size_t number = open_piece(&pieces, place, Py_MAX(most_bytes - size, 0), hint);
         ((Piece *)pieces.bytes)[number].records.room += size;
         ((Piece *)pieces.bytes)[number].origins.room += sizeof origin;
         append(&numbers, &number, sizeof number);
@@ -95,11 +96,12 @@ PyObject *readdress_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
                           &tag, &group, &next_tag, &most_bytes))
         return NULL;
     Buffer fitting = {0}, words = {0};
-    u64 origin;
+    Origin origin;
     for (u16 old_tag; next_record(&records, &old_tag, &packet) && next_origin(&origins, &origin);) {
         if ((Py_ssize_t)packet.length > most_bytes)
             continue;
-        origin = origin >> 32 << 32 | (u32)tag << 16 | group;
+        origin.tag = tag;
+        origin.group = group;
         append_record(&fitting, next_tag | (old_tag & EXCESS), packet);
         append(&words, &origin, sizeof origin);
     }
@@ -116,11 +118,45 @@ PyObject *shed_excess_of_batch(PyObject *Py_UNUSED(module), PyObject *arguments)
     for (Frame rest = records; next_record(&rest, &tag, &packet);)
         room_bytes -= tag & EXCESS ? 0 : RECORD_HEADER_BYTES + packet.length;
     Buffer kept = {0}, words = {0};
-    for (u64 origin; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);) {
+    for (Origin origin; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);) {
         if (tag & EXCESS && (room_bytes -= RECORD_HEADER_BYTES + packet.length) < 0)
             continue;
         append_record(&kept, tag, packet);
         append(&words, &origin, sizeof origin);
     }
     return batch_of(&kept, &words);
+}
+
+/* `record` also says which of two packets with equal marks came first. */
+typedef struct {
+    const u8 *record;
+    Origin origin;
+} Sortable;
+
+static int compare_marks(const void *first, const void *second) {
+    const Sortable *one = first, *other = second;
+    Mark ours = one->origin.mark, theirs = other->origin.mark;
+    if (ours.lane >> GROUP_SHIFT != theirs.lane >> GROUP_SHIFT)
+        return ours.lane < theirs.lane ? -1 : 1;
+    if (ours.number != theirs.number)
+        return ours.number < theirs.number ? -1 : 1;
+    return (one->record > other->record) - (one->record < other->record);
+}
+
+PyObject *sort_batch_by_marks(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Frame records, origins, packet;
+    if (!PyArg_ParseTuple(arguments, "y#y#", &records.bytes, &records.length, &origins.bytes, &origins.length))
+        return NULL;
+    Buffer all = {0}, sorted = {0}, words = {0};
+    u16 tag;
+    for (Origin origin; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);)
+        append(&all, &(Sortable){packet.bytes - RECORD_HEADER_BYTES, origin}, sizeof(Sortable));
+    if (all.used)
+        qsort(all.bytes, all.used / sizeof(Sortable), sizeof(Sortable), compare_marks);
+    FOR_EACH(Sortable, each, all) {
+        append(&sorted, each->record, RECORD_HEADER_BYTES + (each->record[0] | each->record[1] << 8));
+        append(&words, &each->origin, sizeof each->origin);
+    }
+    release(&all);
+    return batch_of(&sorted, &words);
 }

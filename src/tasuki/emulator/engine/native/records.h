@@ -7,6 +7,18 @@ enum { RECORD_HEADER_BYTES = 4, LARGEST_PACKET_BYTES = 0xFFFF, EXCESS = 0x8000, 
 
 typedef int64_t i64;
 
+/* See marks.h. */
+typedef struct {
+    u64 lane, number;
+} Mark;
+
+/* What a node keeps beside each record: the group that it took, the tag that it had here, its revision and mark. */
+typedef struct {
+    u16 group, tag;
+    u32 revision;
+    Mark mark;
+} Origin;
+
 /* Bytes that are still being written. */
 typedef struct {
     u8 *bytes;
@@ -118,6 +130,7 @@ PyObject *send_datagrams(PyObject *module, PyObject *arguments);
 PyObject *divide_batch(PyObject *module, PyObject *arguments);
 PyObject *readdress_batch(PyObject *module, PyObject *arguments);
 PyObject *shed_excess_of_batch(PyObject *module, PyObject *arguments);
+PyObject *sort_batch_by_marks(PyObject *module, PyObject *arguments);
 
 /* traffic.c */
 PyObject *make_packets(PyObject *module, PyObject *arguments);

@@ -11,6 +11,7 @@ from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.groups import Groups, by_place
 from tasuki.forwarding.machine.traffic.holds import Holds
 from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.machine.traffic.notices import Delivery, ForHosts, Grown, MayGrow, Rewritten, TooBig
 from tasuki.forwarding.machine.traffic.ports import Ports
 from tasuki.forwarding.machine.traffic.rules import (
@@ -47,7 +48,8 @@ class Traffic:
         self.buffer = buffer = PacketBuffer()
         self.links = links = Links(loop, self.generations, self.vertices)
         self.books = books = Books(node, loop, links, self.vertices)
-        self.rules = rules = Rules(loop, links, buffer)
+        self.marks = Marks(loop)
+        self.rules = rules = Rules(loop, links, buffer, self.marks)
         self.holds = Holds(loop, books, rules, buffer, self.sort_output)
         self.ports = Ports(loop, links, books, rules, buffer, sort_output=self.sort_output)
         self.groups = Groups(

@@ -45,6 +45,8 @@ class Holds:
     def release(self, vertex: Vertex) -> None:
         """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
         held, turn_bytes = vertex.held, 0
+        if vertex.is_unsorted and not vertex.lacks_cells:
+            self._sort(vertex)
         vertex.holding = False
         self._rules.open(vertex)
         while held and turn_bytes < TURN_BYTES and not self._loop.has_deferred():
@@ -94,6 +96,15 @@ class Holds:
         self.size_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
         if not self.size_bytes[deployment]:
             del self.size_bytes[deployment]
+
+    def _sort(self, vertex: Vertex) -> None:
+        """Puts resumed packets, which have come from several places, in the order in which they entered."""
+        records, origins = (b"".join(each[part] for each in vertex.held) for part in (0, 1))
+        vertex.is_unsorted = False
+        vertex.held.clear()
+        vertex.held += Batch(*self._loop.sort_by_marks(records, origins)).pieces(
+            self._loop, LARGEST_PIECE_BYTES
+        )
 
     def _set_holding(self, vertex: Vertex) -> None:
         vertex.holding = bool(vertex.held)

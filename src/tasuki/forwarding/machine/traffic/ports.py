@@ -19,6 +19,7 @@ from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.traffic.strays import Allowance, Strays
+from tasuki.forwarding.marks import NO_MARK
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_records, vxlan_header
 
@@ -105,9 +106,8 @@ class Ports:
         if entrance.vni is None:
             self._books.count_in(entrance, "entered", len(frames))
             records = b"".join(record(entrance.tag | excess, frame) for excess, frame in frames)
-            Batch(records, origin(0, entrance.tag, 0).to_bytes(8, "little") * len(frames)).put_back(
-                self._loop
-            )
+            marks = (entrance.lanes.next_mark(0) if entrance.lanes else NO_MARK for _ in frames)
+            Batch(records, b"".join(origin(0, entrance.tag, 0, mark) for mark in marks)).put_back(self._loop)
         else:
             header = vxlan_header(entrance.vni)
             self._loop.enter(b"".join(record(excess, header + frame) for excess, frame in frames))

@@ -6,6 +6,8 @@ from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.traffic.marks import Marks
+from tasuki.forwarding.marks import NO_GROUP, Ordering
 from tasuki.forwarding.packets import (
     GATE_OUTLET,
     LARGEST_PACKET_BYTES,
@@ -17,7 +19,7 @@ from tasuki.forwarding.packets import (
     Loop,
     Rule,
 )
-from tasuki.p4 import PASS_PORT
+from tasuki.p4 import PASS_PORT, is_added
 
 OWN_OUTLETS = TAGS
 """Outlets below this are links. The one at `OWN_OUTLETS + tag` keeps an entry's packets on this node."""
@@ -34,10 +36,10 @@ class Rules:
     under its deployment.
     """
 
-    def __init__(self, loop: Loop, links: Links, buffer: PacketBuffer) -> None:
+    def __init__(self, loop: Loop, links: Links, buffer: PacketBuffer, marks: Marks) -> None:
         self.deliveries: dict[int, Port] = {}
         self.entrances: dict[int | str, Vertex] = {}
-        self._loop, self._links, self._buffer = loop, links, buffer
+        self._loop, self._links, self._buffer, self._marks = loop, links, buffer, marks
 
     def open(self, vertex: Vertex) -> None:
         """Sets an entry's rule for its present sources, hops and hold."""
@@ -80,6 +82,12 @@ class Rules:
         return exit_ or Exit(NO_ROUTE_OUTLET, vertex.tag)
 
     def _running_rule(self, vertex: Vertex, run: Run, sources: frozenset[int]) -> Rule:
+        ordering = Ordering(
+            tuple(self._marks.table(each.id) for each in vertex.registers if not is_added(each.name)),
+            run.earlier_passes,
+            next(iter(vertex.ordered_groups), NO_GROUP),
+            makes_copies=run.segment in vertex.generation.allowances,
+        )
         return Rule(
             sources,
             self._exits(vertex),
@@ -89,6 +97,7 @@ class Rules:
             may_defer=True,
             sheds_excess=vertex.deferred_s > MOST_EXCESS_S or bool(vertex.gate and vertex.gate.is_slow),
             large_bytes=_large_bytes(vertex, run),
+            ordering=ordering,
         )
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
@@ -138,6 +147,7 @@ class Rules:
                 routes.tenant_mtu_bytes,
                 too_big=OWN_OUTLETS + vertex.tag,
                 growth_bytes=routes.growth_bytes,
+                lanes=vertex.lanes,
             )
             self._loop.set_ingress(vertex.vni, rule)
 

@@ -1,0 +1,47 @@
+/* The twin of tasuki.forwarding.marks, which says why it is right. Nothing here needs the GIL. */
+#pragma once
+#include "records.h"
+
+enum { GENERATION_SHIFT = 30, PORT_SHIFT = 20, GROUP_SHIFT = 4, LOW_BITS = 15, LEVEL_BITS = 3 };
+
+static inline u64 step_of(u64 lane) {
+    return lane & LEVEL_BITS ? 1 << 6 * ((lane & LEVEL_BITS) - 1) : 0;
+}
+
+static inline Mark following(Mark mark) {
+    return (Mark){mark.lane, mark.number + step_of(mark.lane)};
+}
+
+static inline bool is_same_mark(Mark one, Mark other) {
+    return one.lane == other.lane && one.number == other.number;
+}
+
+typedef struct {
+    Mark input;
+    u64 next_number;
+    bool makes_copies;
+} Renumbering;
+
+static inline void take_mark(Renumbering *self, Mark mark) {
+    if (!is_same_mark(mark, following(self->input)) || !step_of(mark.lane))
+        self->next_number = mark.number;
+    self->input = mark;
+}
+
+static inline Mark give_mark(Renumbering *self) {
+    u64 lane = self->input.lane, end = following(self->input).number;
+    Mark output = {lane - (self->makes_copies && lane & LEVEL_BITS), self->next_number};
+    u64 step = step_of(output.lane);
+    if (!step)
+        return (Mark){output.lane, self->input.number};
+    if (output.number + step * (1 + self->makes_copies) > end) {
+        self->next_number = end;
+        return (Mark){lane & ~(u64)LEVEL_BITS, end - step};
+    }
+    self->next_number += step;
+    return output;
+}
+
+/* A table is its own snapshot: an array of marks, sorted by pass, port and group, with the pass in the low bits. */
+bool admit_mark(Buffer *table, Mark, u64 earlier_passes);
+void merge_marks(Buffer *table, Frame snapshot);

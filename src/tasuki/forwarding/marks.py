@@ -1,0 +1,155 @@
+"""Keeps a packet from meeting a register after a later packet of its flow. `marks.c` is the native twin.
+
+A *lane* is one group of one `Ingress`, so all packets of a flow in one generation share a lane. A packet with
+a register ahead has a *mark*: its generation, its port, its lane's group, and its number in that lane.
+
+**Why it is right.** An `Ingress` gives rising numbers, and a port's later packets enter no older generation.
+So of two packets of one flow, the later has the higher mark. Nothing on the way changes which of two marks is
+the higher. A register keeps the highest that it has met, beside its cells, and turns away any that is lower.
+None of that depends on a clock, on a route, or on the order in which packets arrive.
+
+**Why it costs no bytes.** A lane's numbers rise by a fixed step, so both ends of a link can count them, and a
+marker is sent only where the count would be wrong. A segment that drops or copies packets would make it wrong
+all the time. So it numbers its output anew, without changing the order of any two marks: see `Renumbering`.
+"""
+
+import struct
+from dataclasses import dataclass
+from typing import NamedTuple
+
+# A lane's word has, from the top: the generation, the port, the group, and four low bits.
+_GENERATION_SHIFT, _PORT_SHIFT, _GROUP_SHIFT = 30, 20, 4
+_LOW_BITS = (1 << _GROUP_SHIFT) - 1
+_PORT_BITS = (1 << _GENERATION_SHIFT) - (1 << _PORT_SHIFT)
+_PLACE_BITS = (1 << _GENERATION_SHIFT) - 1
+# Between two numbers of one level there is room for 64 of the level below. Those of level 0 do not rise.
+_STEPS = (0, 1, 1 << 6, 1 << 12)
+_LEVEL_BITS = _TOP_LEVEL = len(_STEPS) - 1
+_NUMBERS = 1 << 64
+NO_GROUP = -1
+_MET = struct.Struct("<QQ")
+
+
+class Mark(NamedTuple):
+    """The low bits of `lane` are a level, which says by how much the number of its next packet is higher."""
+
+    lane: int
+    number: int
+
+    @property
+    def step(self) -> int:
+        return _STEPS[self.lane & _LEVEL_BITS]
+
+    @property
+    def following(self) -> "Mark":
+        return Mark(self.lane, (self.number + self.step) % _NUMBERS)
+
+    @property
+    def seniority(self) -> tuple[int, int]:
+        """Sorts the packets of each flow into the order in which they entered."""
+        return self.lane >> _GROUP_SHIFT, self.number
+
+
+NO_MARK = Mark(0, 0)
+
+
+@dataclass(frozen=True, slots=True)
+class Lanes:
+    """Those of one `Ingress`. `first` is the word of group 0, and `numbers` has each group's next number.
+
+    `numbers` is changed in place, by either packet loop, so that it outlasts the rules that name it.
+    """
+
+    first: int
+    numbers: memoryview
+
+    @classmethod
+    def of(cls, generation: int, port: int, groups: int) -> "Lanes":
+        first = generation << _GENERATION_SHIFT | port << _PORT_SHIFT | _TOP_LEVEL
+        return cls(first, memoryview(bytearray(8 * groups)).cast("Q"))
+
+    def next_mark(self, group: int) -> Mark:
+        mark = Mark(self.first | group << _GROUP_SHIFT, self.numbers[group])
+        self.numbers[group] = mark.following.number
+        return mark
+
+
+@dataclass(frozen=True, slots=True)
+class Ordering:
+    """What a rule that runs a segment does with marks.
+
+    It checks them against the `tables` of its registers, apart from those of other passes. Only packets that
+    take `group` have a further register ahead, and keep a mark.
+    """
+
+    tables: tuple[int, ...] = ()
+    earlier_passes: int = 0
+    group: int = NO_GROUP
+    makes_copies: bool = False
+
+
+class Renumbering:
+    """Gives one rule's output consecutive numbers, for as long as its input has them.
+
+    Such a *streak* of input owns a range of numbers, which no other packet of its lane has, on any switch.
+    The output stays in that range, and keeps its order. So all marks compare as they did before.
+    """
+
+    def __init__(self, *, makes_copies: bool) -> None:
+        self._makes_copies = makes_copies
+        self._input, self._next_number = NO_MARK, 0
+
+    def take(self, mark: Mark) -> None:
+        """Notes the packet that is about to run."""
+        if mark != self._input.following or not mark.step:
+            self._next_number = mark.number
+        self._input = mark
+
+    def give(self) -> Mark:
+        """Returns the mark of the next packet that it has become."""
+        lane, end = self._input.lane, self._input.following.number
+        output = Mark(lane - (self._makes_copies and lane & _LEVEL_BITS > 0), self._next_number)
+        if not output.step:
+            return Mark(output.lane, self._input.number)
+        if output.number + output.step * (1 + self._makes_copies) > end:
+            # The range's last number is kept for any copies that find no other. They all share it.
+            self._next_number = end
+            return Mark(lane & ~_LEVEL_BITS, (end - output.step) % _NUMBERS)
+        self._next_number = output.following.number
+        return output
+
+
+class MarkTable:
+    """The highest marks that one register has met: for each pass and port, those of its newest generation."""
+
+    def __init__(self) -> None:
+        # By pass and port, a generation and the last number of each of its groups.
+        self._ports: dict[tuple[int, int], tuple[int, dict[int, int]]] = {}
+
+    def admit(self, mark: Mark, earlier_passes: int) -> bool:
+        """Notes a packet that is to meet the register, and says that it may, unless a later one has.
+
+        A packet with no mark was stuck in routes that had no register, and nothing is known of its place.
+        """
+        generation, place = mark.lane >> _GENERATION_SHIFT, mark.lane & _PLACE_BITS & ~_LOW_BITS
+        key = earlier_passes, place & _PORT_BITS
+        newest, numbers = self._ports.get(key, (0, {}))
+        if generation > newest:
+            _, numbers = self._ports[key] = generation, {}
+        if not generation or generation < newest or mark.number < numbers.get(place, 0):
+            return False
+        numbers[place] = mark.number
+        return True
+
+    def snapshot(self) -> bytes:
+        """Returns 16 bytes for each lane and pass. The low bits of the lane's word are the pass."""
+        return b"".join(
+            _MET.pack(generation << _GENERATION_SHIFT | place | earlier_passes, number)
+            for (earlier_passes, _), (generation, numbers) in sorted(self._ports.items())
+            for place, number in sorted(numbers.items())
+        )
+
+    def merge(self, snapshot: bytes) -> None:
+        """Keeps the higher of each pair. A mark that is too high can cost a packet, but never its order."""
+        for word, number in _MET.iter_unpack(snapshot[: len(snapshot) - len(snapshot) % _MET.size]):
+            self.admit(Mark(word, number), word & _LOW_BITS)
