@@ -14,7 +14,6 @@ class Entry(NamedTuple):
     """As much of a vertex as the buffer uses."""
 
     index: int
-    entered_in = 1
     generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
 
 

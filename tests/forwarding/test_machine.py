@@ -192,13 +192,17 @@ def test_packets_held_for_a_silent_neighbour_take_the_backup_even_after_a_flip()
     assert len(scene.delivered) == 10
 
 
-def test_a_new_generation_delivers_without_waiting_long_for_a_stuck_one():
+@pytest.mark.parametrize("is_fenced", [True, False])
+def test_a_new_generation_waits_for_a_stuck_one_until_it_is_fenced_or_briefly_if_a_rack_is_silent(is_fenced):
     scene, second = Scene(stateless(1)), stateless(2)
     scene.prepare(second)
     scene.paused.add("d")
-    scene.commit("west", "tenant", (1, 2))
+    scene.nodes["west"].commit("tenant", (1, 2), frozenset() if is_fenced else frozenset(["north"]))
     scene.traffic(3)
     scene.run()
+    assert not scene.delivered
+    if is_fenced:
+        scene.cut("d", "east")
     while scene.nodes["east"].needs_tick:
         scene.tick("east")
     assert len(scene.delivered) == 3

@@ -4,9 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, UNRUN, Deliver, Export, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, Deliver, Export, Forward, Ingress, Resume, Run
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
-from tasuki.forwarding.messages import Stuck
 from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import retry
@@ -80,7 +79,7 @@ def test_so_it_does_if_a_packet_comes_in_the_very_turn_of_the_commit():
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_a_port_waits_for_the_packets_that_a_switch_resumes(seed):
+def test_packets_that_a_switch_resumes_all_reach_their_port(seed):
     """a has lost its ways on. Its packets go round by c, where the endpoint's later ones go too."""
     scene, graph = Scene(stateless(1), seed), Graph(2)
     scene.kill("d")
@@ -93,25 +92,13 @@ def test_a_port_waits_for_the_packets_that_a_switch_resumes(seed):
     out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Run(0, 1), {2: (out,)}),)})
     graph.add("a", Resume(1, 0, 2), {0: (graph.add("c", Forward(), {0: (out,)}),)})
-    routes = {name: replace(share, resumers=frozenset("a")) for name, share in graph.routes().items()}
+    routes = graph.routes()
     scene.prepare(routes)
     scene.flip(routes)
     scene.run(scene.rng)
     for _ in range(4):
         scene.tick_all()
-    assert [packet.number for _, packet in scene.delivered] == list(range(8))
-
-
-def test_a_port_does_not_wait_for_ever_for_a_switch_that_was_to_resume_packets():
-    scene = Scene(stateless(1))
-    routes = {name: replace(share, resumers=frozenset("a")) for name, share in stateless(2).items()}
-    scene.prepare(routes)
-    scene.flip(routes)
-    scene.run()
-    scene.traffic(3)
-    while any(node.needs_tick for node in scene.nodes.values()):
-        scene.tick_all()
-    assert len(scene.delivered) == 3
+    assert sorted(packet.number for _, packet in scene.delivered) == list(range(8))
 
 
 @pytest.mark.parametrize("asker", ["west", "a"])
@@ -128,14 +115,16 @@ def test_a_hop_that_returns_with_no_way_on_is_sent_no_buffered_packet(asker):
     assert not scene.progress(1)["a"].buffered
 
 
-def stalled_in_a_flip() -> Scene:
-    """Packet 0 is stuck on the old routes, and packet 1 waits for it at the end of the new."""
+def stalled_in_a_flip(*, has_left_its_rack: bool) -> Scene:
+    """Packet 0 is stuck on the old routes, and packet 1 waits for it in the new."""
     scene, second = Scene(stateless(1)), Graph(2)
     out = second.add("d", Forward(), {0: (second.add("east", Deliver(2)),)})
     second.add("west", Ingress(1, (1.0,)), {0: (second.add("c", Run(0, 1), {2: (out,)}),)})
     scene.prepare(second.routes())
-    scene.paused.add("a")
+    if not has_left_its_rack:
+        scene.paused.add("a")
     scene.send("west", VNI, frame(0, 0))
+    scene.paused.add("a")
     scene.flip(second.routes())
     scene.run()
     scene.send("west", VNI, frame(0, 1))
@@ -143,7 +132,7 @@ def stalled_in_a_flip() -> Scene:
 
 
 def test_a_rack_that_leaves_delivers_what_it_held_back_for_order():
-    scene = stalled_in_a_flip()
+    scene = stalled_in_a_flip(has_left_its_rack=True)
     scene.run()
     assert not scene.nodes["east"].deliver_all()
     scene.tick_all()
@@ -151,24 +140,15 @@ def test_a_rack_that_leaves_delivers_what_it_held_back_for_order():
     assert [packet.number for _, packet in scene.delivered] == [1]
 
 
-def order_after_a_stall_in_a_flip(stall_s):
-    scene = stalled_in_a_flip()
+@pytest.mark.parametrize("has_left_its_rack", [False, True])
+@pytest.mark.parametrize("stall_s", [1, 3, 30])
+def test_a_switch_that_is_short_of_a_core_reorders_no_flow_in_a_flip(stall_s, has_left_its_rack):
+    scene = stalled_in_a_flip(has_left_its_rack=has_left_its_rack)
     for _ in range(round(stall_s / TICK_S)):
         scene.tick_all()
     scene.resume("a")
     scene.run()
-    return [packet.number for _, packet in scene.delivered]
-
-
-def test_a_stall_that_is_too_short_to_be_a_failure_reorders_no_flow_in_a_flip():
-    assert order_after_a_stall_in_a_flip(1) == [0, 1]
-
-
-@pytest.mark.xfail(
-    reason="A port gives up on old routes after 2 s, or one slow switch would stop it.", strict=True
-)
-def test_nor_does_a_switch_that_is_short_of_a_core_for_longer():
-    assert order_after_a_stall_in_a_flip(3) == [0, 1]
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
 def test_a_hop_that_is_recalled_in_the_turn_in_which_it_finds_its_links_dead_is_sent_none():
@@ -198,7 +178,7 @@ def ticks(scene, count):
 
 
 @pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
-def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow(is_fenced_from_behind_first):
+def test_a_host_that_is_fenced_in_a_flip_loses_no_packet(is_fenced_from_behind_first):
     scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
     scene.prepare(second)
     scene.paused.add("b")
@@ -213,13 +193,13 @@ def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow(is_fenced_from_behind_
         scene.run()
     ticks(scene, 30)
     third = without_backups(3, "c", "d")
-    run = third.add("d", Run(0, 1, rank=(1, 0)), {2: (third.add("east", Deliver(2, rank=(1, 0))),)})
+    run = third.add("d", Run(0, 1), {2: (third.add("east", Deliver(2)),)})
     third.add("a", Resume(1, 0, 0), {0: (run,)})
-    routes = {name: replace(share, resumers=frozenset("a")) for name, share in third.routes().items()}
+    routes = third.routes()
     scene.prepare(routes)
     scene.flip(routes)
     ticks(scene, 4)
-    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+    assert sorted(packet.number for _, packet in scene.delivered) == [0, 1]
 
 
 def test_a_racks_only_uplink_that_is_fenced_in_a_flip_reorders_no_flow():
@@ -256,15 +236,15 @@ def test_nor_do_two_uplinks_that_are_fenced_the_newer_first():
 
 def test_resumed_packets_are_not_passed_on_a_faster_route():
     """They have left a, and are held up at c on their way to the owner."""
-    scene, graph = Scene(without_backups(1, "a", "b").routes()), Graph(2, registers=(COUNT,))
+    scene, graph = Scene(through("a", 1).routes()), Graph(2, registers=(COUNT,))
     scene.cut("a", "b")
     scene.send("west", VNI, frame(0, 0))
     scene.run()
-    late = graph.add("d", Run(0, 1, rank=(1, 0)), {2: (graph.add("east", Deliver(2, rank=(1, 0))),)})
+    late = graph.add("d", Run(0, 1, is_resumed=True), {2: (graph.add("east", Deliver(2)),)})
     graph.add("a", Resume(1, 0, 0), {0: (graph.add("c", Forward(), {0: (late,)}),)})
     run = graph.add("d", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
-    routes = {name: replace(share, resumers=frozenset("a")) for name, share in graph.routes().items()}
+    routes = graph.routes()
     scene.prepare(routes)
     scene.commit("a", "tenant", (1, 2))
     while links := [link for link in scene.busy_links() if link != ("c", "d")]:
@@ -277,7 +257,7 @@ def test_resumed_packets_are_not_passed_on_a_faster_route():
     assert scene.counts_are_exact()
 
 
-def test_a_rack_that_has_restarted_waits_for_what_its_switch_had_buffered_for_it():
+def test_a_rack_that_has_restarted_gets_what_its_switch_had_buffered_for_it():
     scene = Scene(without_backups(1, "a", "b").routes())
     scene.kill("east")
     scene.nodes["b"].receive_packets("a", record(100, frame(0, 0)))
@@ -290,17 +270,17 @@ def test_a_rack_that_has_restarted_waits_for_what_its_switch_had_buffered_for_it
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 4)
     third = without_backups(3, "c", "b")
-    third.add("b", Resume(1, 0, 2), {0: (third.add("east", Deliver(2, rank=(1, 0))),)})
+    third.add("b", Resume(1, 0, 2), {0: (third.add("east", Deliver(2)),)})
     scene.prepare(third.routes())
     scene.flip(third.routes())
     ticks(scene, 4)
-    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+    assert sorted(packet.number for _, packet in scene.delivered) == [0, 1]
 
 
-def test_deliveries_whose_waits_end_together_keep_their_order():
-    """The old routes never close, since their switch is short of a core."""
+def test_a_flip_with_a_resume_delivers_all_once_the_old_routes_close():
+    """They stay open for long, since their switch is short of a core."""
     scene, graph = Scene(stateless(1)), without_backups(2, "c", "d")
-    graph.add("d", Resume(1, 0, 0), {0: (graph.add("east", Deliver(2, rank=(1, 0))),)})
+    graph.add("d", Resume(1, 0, 0), {0: (graph.add("east", Deliver(2)),)})
     scene.cut("d", "east")
     scene.nodes["d"].receive_packets("a", record(100, frame(0, 0)))
     scene.pump("d")
@@ -310,10 +290,12 @@ def test_deliveries_whose_waits_end_together_keep_their_order():
     scene.run()
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 90)
-    assert [packet.number for _, packet in scene.delivered] == [0, 1]
+    scene.resume("b")
+    scene.run()
+    assert sorted(packet.number for _, packet in scene.delivered) == [0, 1]
 
 
-def test_packets_that_a_flip_leaves_on_a_switch_meet_their_register_first():
+def test_packets_that_a_flip_leaves_on_a_switch_are_counted_as_overtaken():
     def with_a_register(generation, leaf):
         graph = Graph(generation, registers=(COUNT,))
         run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
@@ -330,15 +312,13 @@ def test_packets_that_a_flip_leaves_on_a_switch_meet_their_register_first():
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 4)
     third = with_a_register(3, "c")
-    late = third.add("b", Run(0, 1, rank=(1, 0)), {2: (third.add("east", Deliver(2, rank=(1, 0))),)})
+    late = third.add("b", Run(0, 1, is_resumed=True), {2: (third.add("east", Deliver(2)),)})
     third.add("a", Resume(1, 0, 0), {0: (third.add("d", Forward(), {0: (late,)}),)})
-    held = third.add("b", Run(0, 1, rank=(2, 0)), {2: (third.add("east", Deliver(2, rank=(2, 0))),)})
-    third.add("b", Resume(2, 0, UNRUN), {0: (third.add("d", Forward(), {0: (held,)}),)})
     scene.prepare(third.routes())
     scene.flip(third.routes())
     ticks(scene, 4)
-    assert [packet.number for _, packet in scene.delivered] == [0, 1]
-    assert scene.counts_are_exact()
+    assert [packet.number for _, packet in scene.delivered] == [1]
+    assert scene.counts("tenant") == {"entered": 2, "delivered": 1, "overtaken": 1}
 
 
 @pytest.mark.parametrize("would_wait", [False, True])
@@ -494,7 +474,7 @@ def with_a_packet_stuck_on_a() -> Scene:
 def test_an_owner_whose_waits_end_together_runs_the_earliest_packets_first():
     """Its cells come late, since a switch on their way is short of a core."""
     scene, graph = with_a_packet_stuck_on_a(), through("c", 2)
-    late = graph.add("b", Run(0, 1, rank=(1, 0)), {2: (graph.add("east", Deliver(2, rank=(1, 0))),)})
+    late = graph.add("b", Run(0, 1, is_resumed=True), {2: (graph.add("east", Deliver(2)),)})
     graph.add("a", Resume(1, 0, 0), {0: (late,)})
     graph.stream("db", Export((COUNT,), hand_over=True), (COUNT,))
     scene.prepare(graph.routes())
@@ -508,20 +488,22 @@ def test_an_owner_whose_waits_end_together_runs_the_earliest_packets_first():
     assert by_number == [(0, 1), (1, 2)]
 
 
-def resume_both_and_count(scene: Scene) -> list[tuple[int, int]]:
-    """Generation 3 resumes packet 0 on a, and what the owner has held for it in generation 2."""
+def resume_and_count(scene: Scene, resume: Resume) -> dict[str, int]:
+    """Generation 3 resumes packet 0 on a, after generation 2 has had packet 1."""
     third = through("c", 3)
-    late = third.add("b", Run(0, 1, rank=(1, 0)), {2: (third.add("east", Deliver(2, rank=(1, 0))),)})
-    third.add("a", Resume(1, 0, 0), {0: (third.add("d", Forward(), {0: (late,)}),)})
-    held = third.add("b", Run(0, 1, rank=(2, 0)), {2: (third.add("east", Deliver(2, rank=(2, 0))),)})
-    third.add("b", Resume(2, 0, UNRUN), {0: (third.add("d", Forward(), {0: (held,)}),)})
+    late = third.add("b", Run(0, 1, is_resumed=True), {2: (third.add("east", Deliver(2)),)})
+    third.add("a", resume, {0: (third.add("d", Forward(), {0: (late,)}),)})
     scene.prepare(third.routes())
     scene.commit("west", "tenant", (1, 2, 3))
     ticks(scene, 4)
-    return sorted((packet.number, packet.steps[0].counts["count"]) for _, packet in scene.delivered)
+    assert [packet.number for _, packet in scene.delivered] == [1]
+    return scene.counts("tenant")
 
 
-def test_an_owner_that_lacked_its_cells_at_first_still_waits_for_stuck_packets():
+ONE_OVERTAKEN = {"entered": 2, "delivered": 1, "overtaken": 1}
+
+
+def test_an_owner_that_lacked_its_cells_at_first_runs_no_stuck_packet_late():
     scene, second = with_a_packet_stuck_on_a(), through("c", 2)
     second.stream("db", Export((COUNT,), hand_over=True), (COUNT,))
     scene.prepare(second.routes())
@@ -535,10 +517,10 @@ def test_an_owner_that_lacked_its_cells_at_first_still_waits_for_stuck_packets()
         scene.retry("b")
         scene.tick_all()
     assert not scene.progress(2)["b"].lacking
-    assert resume_both_and_count(scene) == [(0, 1), (1, 2)]
+    assert resume_and_count(scene, Resume(1, 0, 0)) == ONE_OVERTAKEN
 
 
-def test_so_does_one_that_wakes_to_the_flip():
+def test_an_owner_that_wakes_to_a_flip_runs_no_stuck_packet_late():
     scene = Scene(through("a", 1).routes())
     scene.prepare(through("c", 2).routes())
     for leaf in "ac":
@@ -550,11 +532,10 @@ def test_so_does_one_that_wakes_to_the_flip():
     scene.run()
     scene.retry("b")
     ticks(scene, 2)
-    assert resume_both_and_count(scene) == [(0, 1), (1, 2)]
+    assert resume_and_count(scene, Resume(1, 0, 0)) == ONE_OVERTAKEN
 
 
-@pytest.mark.xfail(reason="A `Resume` that waits announces its packets as its own routes'.", strict=True)
-def test_so_does_one_whose_routes_have_resumed_them_with_no_way_on():
+def test_a_packet_that_has_waited_at_a_resume_with_no_way_on_is_not_run_late():
     scene, graph = with_a_packet_stuck_on_a(), through("c", 2)
     graph.add("a", Resume(1, 0, 0), {0: ()})
     second = graph.routes()
@@ -563,23 +544,7 @@ def test_so_does_one_whose_routes_have_resumed_them_with_no_way_on():
     scene.run()
     scene.send("west", VNI, frame(0, 1))
     ticks(scene, 4)
-    assert not scene.nodes["b"].cells(COUNT.id).values
-
-
-def test_a_switch_that_tells_of_stuck_packets_only_after_their_routes_were_removed_is_heeded():
-    scene, second = Scene(through("a", 1).routes()), through("c", 2).routes()
-    scene.prepare(second)
-    scene.flip(second)
-    scene.run()
-    scene.remove("b", 1)
-    scene.nodes["b"].receive("c", Stuck("tenant", 1, "d", 1, frozenset([None])))
-    third = through("c", 3).routes()
-    scene.prepare(third)
-    scene.flip(third)
-    scene.run()
-    scene.send("west", VNI, frame(0, 1))
-    ticks(scene, 4)
-    assert not scene.nodes["b"].cells(COUNT.id).values
+    assert resume_and_count(scene, Resume(2, 0, 0)) == ONE_OVERTAKEN
 
 
 def test_packets_that_a_switch_loses_with_its_routes_are_not_said_to_have_had_no_path():

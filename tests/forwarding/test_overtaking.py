@@ -1,21 +1,19 @@
 """Within one set of routes, no packet meets a register after a later one of its flow."""
 
 import math
-from dataclasses import replace
 
 import pytest
-from tasuki.forwarding.machine.overtaking import FLUSH_WAIT_TICKS
 
-from tasuki.fabric import Endpoint
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
 from tasuki.forwarding.messages import Claim, Recall
-from tasuki.forwarding.packets import record
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
 from tests.forwarding.test_rebinding import retry
 from tests.forwarding.test_standbys import with_a_standby_that_has_missed_writes
 from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
 from tests.support.network import frame
+
+A_WHILE_TICKS = 30
 
 
 def send(scene: Scene) -> None:
@@ -27,8 +25,8 @@ def delivered(scene: Scene) -> list[int]:
     return [packet.number for _, packet in scene.delivered]
 
 
-def lost(scene: Scene) -> int:
-    return scene.counts("tenant").get("switch_failure", 0)
+def overtaken(scene: Scene) -> int:
+    return scene.counts("tenant").get("overtaken", 0)
 
 
 def run_without(scene: Scene, *slow: tuple[str, str]) -> None:
@@ -52,7 +50,7 @@ def passed_on_a_switch_that_is_cut_off(routes) -> Scene:
 
 def test_a_packet_that_a_backup_has_passed_is_counted_and_meets_no_register():
     scene = passed_on_a_switch_that_is_cut_off(stateful(1, "b"))
-    assert (delivered(scene), lost(scene)) == ([1], 1)
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
     assert scene.counts_are_exact()
 
 
@@ -69,41 +67,30 @@ def with_a_long_backup(generation: int = 1) -> Graph:
     return graph
 
 
-@pytest.mark.parametrize("has_left", [False, True])
-def test_a_backup_does_not_pass_what_a_switch_has_yet_to_send_for_its_source(has_left):
+def test_what_a_switch_has_yet_to_send_for_its_source_does_not_come_out_behind_a_backup():
     scene = Scene(with_a_long_backup().routes())
     send(scene)
     for batch in scene.queues.pop(("west", "a")):
         scene.nodes["a"].receive_packets("west", batch.records)
-    scene.nodes["a"].end_session("west", has_left=has_left)
+    scene.nodes["a"].end_session("west")
     scene.nodes["west"].end_session("a")
     send(scene)
-    for _ in range(2 * FLUSH_WAIT_TICKS):  # Meanwhile a's link to b takes nothing.
+    for _ in range(2 * A_WHILE_TICKS):  # Meanwhile a's link to b takes nothing.
         scene.tick("west")
         run_without(scene, ("b", "a"))
     scene.pump("a")
     ticks(scene, 2)
-    assert (delivered(scene), lost(scene)) == ([0, 1], 0)
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
-def queued_on_a_switch_that_loses_its_rack(switches) -> list[int]:
+def test_a_switch_keeps_the_queue_of_a_rack_that_has_died():
     scene = Scene(with_a_long_backup().routes())
-    endpoints = {**scene.fabric.endpoints, "west": Endpoint("west", switches)}
-    scene.nodes["a"].recable(replace(scene.fabric, endpoints=endpoints).cabling("a"))
     send(scene)
     for batch in scene.queues.pop(("west", "a")):
         scene.nodes["a"].receive_packets("west", batch.records)
     scene.kill("west")
     scene.run()
-    return delivered(scene)
-
-
-def test_a_switch_keeps_the_queue_of_a_rack_that_has_no_other():
-    assert queued_on_a_switch_that_loses_its_rack(("a",)) == [0]
-
-
-def test_a_switch_keeps_the_queue_of_a_rack_that_has_died():
-    assert queued_on_a_switch_that_loses_its_rack(("a", "c")) == [0]
+    assert delivered(scene) == [0]
 
 
 def on_the_backup() -> Scene:
@@ -119,7 +106,7 @@ def bring_the_first_hop_back(scene: Scene, *slow: tuple[str, str]) -> None:
     run_without(scene, *slow)
 
 
-def test_a_hop_that_returns_waits_for_the_packets_that_are_on_the_backup():
+def test_a_hop_that_returns_passes_no_packet_on_the_backup_and_is_taken_when_that_fails():
     scene = on_the_backup()
     send(scene)
     bring_the_first_hop_back(scene, ("c", "d"))
@@ -127,17 +114,18 @@ def test_a_hop_that_returns_waits_for_the_packets_that_are_on_the_backup():
     assert delivered(scene) == [0, 1]
     scene.paused.add("c")
     send(scene)
+    scene.cut("west", "c")
     scene.run()
     assert delivered(scene) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("slow", "cd")
-def test_a_hop_that_returns_waits_for_as_long_as_a_queue_on_the_backup_takes(slow):
+def test_a_hop_that_returns_passes_no_queue_on_the_backup_however_long(slow):
     scene = on_the_backup()
     scene.paused.add(slow)
     send(scene)
     bring_the_first_hop_back(scene)
-    for _ in range(2 * FLUSH_WAIT_TICKS):
+    for _ in range(2 * A_WHILE_TICKS):
         scene.tick("west")
         scene.run()
     scene.resume(slow)
@@ -145,7 +133,7 @@ def test_a_hop_that_returns_waits_for_as_long_as_a_queue_on_the_backup_takes(slo
     assert delivered(scene) == [0, 1]
 
 
-def test_the_rest_of_a_ports_backlog_waits_too_before_it_takes_the_hop_that_has_returned():
+def test_a_hop_that_returns_does_not_divide_a_ports_backlog():
     scene = Scene(with_a_long_backup().routes())
     cut_off_and_buffer(scene, 3 * TURN_PACKETS)
     scene.prepare(with_a_long_backup(2).routes())
@@ -178,21 +166,14 @@ def stuck_on_the_backup() -> Scene:
     return scene
 
 
-def test_it_waits_for_those_that_are_stuck_there():
+@pytest.mark.parametrize("stuck_ticks", [A_WHILE_TICKS // 2, A_WHILE_TICKS])
+def test_a_backup_that_refuses_is_left_for_a_hop_that_has_returned(stuck_ticks):
     scene = stuck_on_the_backup()
-    ticks(scene, FLUSH_WAIT_TICKS // 2)
-    scene.retry("d")
-    ticks(scene, 2)
-    assert delivered(scene) == [0, 1]
-
-
-def test_but_not_for_long_and_then_they_are_dropped():
-    scene = stuck_on_the_backup()
-    ticks(scene, FLUSH_WAIT_TICKS)
+    ticks(scene, stuck_ticks)
     assert delivered(scene) == [1]
     scene.retry("d")
     ticks(scene, 2)
-    assert (delivered(scene), lost(scene)) == ([1], 1)
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
 def test_what_the_backups_link_never_took_stays_ahead_of_the_packets_that_wait():
@@ -203,11 +184,6 @@ def test_what_the_backups_link_never_took_stays_ahead_of_the_packets_that_wait()
     scene.cut("west", "c")
     ticks(scene, 2)
     assert delivered(scene) == [0, 1]
-
-
-def test_a_switch_with_stuck_packets_watches_their_source():
-    scene = stuck_on_the_backup()
-    assert "c" in scene.nodes["d"].awaited
 
 
 def test_packets_that_wait_do_not_pass_those_that_a_later_generation_resumes():
@@ -225,11 +201,11 @@ def test_packets_that_wait_do_not_pass_those_that_a_later_generation_resumes():
     scene.run()
     send(scene)
     scene.run()
-    for number, node, rank in ((2, "d", (1, 1)), (3, "a", (1, 2))):
+    for number, node in ((2, "d"), (3, "a")):
         graph = with_a_long_backup(number)
-        late = graph.add("b", Run(0, 1, rank=rank), {2: (graph.add("east", Deliver(2, rank=rank)),)})
+        late = graph.add("b", Run(0, 1, is_resumed=True), {2: (graph.add("east", Deliver(2)),)})
         graph.add(node, Resume(1, 0, 0), {0: (late,)})
-        routes = {name: replace(share, resumers=frozenset(node)) for name, share in graph.routes().items()}
+        routes = graph.routes()
         scene.prepare(routes)
         scene.flip(routes)
         ticks(scene, 4)
@@ -251,14 +227,14 @@ def with_a_packet_inside_a_silent_link() -> Scene:
 def test_a_packet_that_is_inside_a_cut_link_does_not_come_out_behind_later_ones():
     scene = with_a_packet_inside_a_silent_link()
     scene.run()
-    assert delivered(scene) == [0]
     scene.nodes["a"].end_session("west")
     ticks(scene, 2)
-    assert delivered(scene) == [0, 1]
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
-def test_a_backup_waits_for_it_only_until_that_link_is_fenced():
+def test_a_backup_is_taken_at_once():
     scene = with_a_packet_inside_a_silent_link()
+    assert delivered(scene) == [1]
     scene.cut("a", "b")
     ticks(scene, 2)
     assert delivered(scene) == [1]
@@ -273,7 +249,7 @@ def by_a_and_d() -> Graph:
     return graph
 
 
-def test_a_backup_does_not_pass_what_a_dead_switch_had_sent_on():
+def test_what_a_dead_switch_had_sent_on_does_not_come_out_behind_a_backup():
     scene = Scene(by_a_and_d().routes())
     send(scene)
     run_without(scene, ("d", "b"))
@@ -281,7 +257,7 @@ def test_a_backup_does_not_pass_what_a_dead_switch_had_sent_on():
     send(scene)
     run_without(scene, ("d", "b"))
     ticks(scene, 2)
-    assert delivered(scene) == [0, 1]
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
 def test_a_switch_that_returns_before_it_has_missed_its_source_sends_no_stuck_packet_on():
@@ -295,19 +271,19 @@ def test_a_switch_that_returns_before_it_has_missed_its_source_sends_no_stuck_pa
     run_without(scene, ("a", "west"))
     scene.retry("a")
     run_without(scene, ("a", "west"))
-    assert (delivered(scene), lost(scene)) == ([1], 1)
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
-def test_a_backup_is_taken_in_the_end_if_nothing_answers():
+def test_a_packet_that_is_inside_a_cut_link_is_not_run_late_if_nothing_answers():
     scene = with_a_packet_inside_a_silent_link()
     scene.paused.add("d")
     scene.run()
-    for _ in range(FLUSH_WAIT_TICKS):
+    for _ in range(A_WHILE_TICKS):
         scene.tick("west")
         scene.run()
     scene.resume("d")
     scene.run()
-    assert delivered(scene) == [0, 1]
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
 def test_an_owner_that_returns_runs_no_packet_before_those_that_its_standby_could_not_run():
@@ -346,21 +322,19 @@ def test_an_owner_that_is_deposed_passes_on_first_what_it_could_not_run():
     assert delivered(scene) == [0, 1]
 
 
-@pytest.mark.xfail(reason="A backup does not wait for ever for a switch that gives no answer.", strict=True)
-def test_a_backup_does_not_pass_a_packet_on_a_switch_that_is_short_of_a_core_for_longer():
+def test_a_packet_on_a_switch_that_is_short_of_a_core_for_long_is_not_run_late():
     scene = Scene(by_a_and_d().routes())
     scene.paused.add("d")
     send(scene)
     scene.run()
     scene.cut("west", "a")
     send(scene)
-    ticks(scene, FLUSH_WAIT_TICKS + 1)
+    ticks(scene, A_WHILE_TICKS + 1)
     scene.resume("d")
     scene.run()
-    assert delivered(scene) == sorted(delivered(scene))
+    assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
-@pytest.mark.xfail(reason="A buffer does not know by which link a packet came.", strict=True)
 def test_a_lost_source_costs_another_none_of_its_stuck_packets():
     """Packet 0 came to d by a. Packet 1 came by c, which is then lost."""
     graph = Graph(1, registers=(COUNT,))
@@ -372,9 +346,11 @@ def test_a_lost_source_costs_another_none_of_its_stuck_packets():
     )
     scene = Scene(graph.routes())
     scene.cut("d", "b")
-    for number, source in enumerate("ac"):
-        scene.nodes["d"].receive_packets(source, record(100, frame(number, number)))
+    for source in "ac":
+        send(scene)
+        run_without(scene, ("d", "a"), ("d", "c"))
+        scene.cut("west", source)
     scene.cut("c", "d")
     scene.retry("d")
     ticks(scene, 2)
-    assert 0 in delivered(scene)
+    assert delivered(scene) == [0, 1]

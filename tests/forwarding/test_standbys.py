@@ -219,7 +219,7 @@ def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_st
     fence(scene, "b")
     send(scene, 10)
     wake(scene, "b")
-    assert scene.counts("tenant") == {"entered": 21, "delivered": 20, "switch_failure": 1}
+    assert scene.counts("tenant") == {"entered": 21, "delivered": 10, "switch_failure": 1, "overtaken": 10}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -334,7 +334,8 @@ def test_an_owner_that_has_stood_still_runs_its_backlog_only_after_a_new_receipt
         wake(scene, "b")
     else:
         send(scene, 11)
-    assert scene.counts("tenant") == {"entered": 21, "delivered": 21}
+    ends = {"delivered": 11, "overtaken": 10} if is_replaced else {"delivered": 21}
+    assert scene.counts("tenant") == {"entered": 21, **ends}
 
 
 def write_while_the_standbys_side_is_frozen(scene):

@@ -21,6 +21,7 @@ from tasuki.emulator.engine import Segment, connected_socket, listening_socket, 
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
+    ORIGIN_BYTES,
     Event,
     Exit,
     IngressRule,
@@ -242,7 +243,7 @@ def test_excess_leaves_the_reserve_to_packets_within_their_demand(new_bench):
     bench.feed(packets(*[body] * 9, tag=TAG | EXCESS) + packets(body, body))
     assert [tag for tag, _ in bench.sent()] == [NEXT_TAG | EXCESS] * 3 + [NEXT_TAG] * 2
     ((kind, link, origins),) = bench.upcalls()
-    assert (kind, link, len(origins)) == (Upcall.SHED, OUT, 6 * 8)
+    assert (kind, link, len(origins)) == (Upcall.SHED, OUT, 6 * ORIGIN_BYTES)
     bench.feed(packets(body, tag=TAG | EXCESS) + packets(*[body] * 4))
     assert [tag for tag, _ in bench.sent()] == [NEXT_TAG] * 4
 

@@ -60,7 +60,7 @@ SINK = np.dtype(
 )
 
 
-class Mark(NamedTuple):
+class Trailer(NamedTuple):
     """What a sender writes in a frame's last bytes, so that any machine can judge it on its own."""
 
     flow: int
@@ -78,8 +78,8 @@ class Doubt(enum.IntEnum):
     UNEXPECTED = 2
 
 
-def mark_of(datagram: bytes) -> Mark:
-    return Mark(*_MARK.unpack(datagram[-MARK_BYTES:]))
+def mark_of(datagram: bytes) -> Trailer:
+    return Trailer(*_MARK.unpack(datagram[-MARK_BYTES:]))
 
 
 def count_right(sink: Any, datagram: bytes) -> None:
@@ -145,7 +145,7 @@ def sift_packets(
     return b"".join(doubtful)
 
 
-def _note_delay(mark: Mark, delays: Rows, stopwatch: Any, now_us: int) -> None:
+def _note_delay(mark: Trailer, delays: Rows, stopwatch: Any, now_us: int) -> None:
     signed_us = (now_us - mark.sent_us + _WORD // 2) % _WORD - _WORD // 2  # below 0 if clocks differ
     delay_us = max(signed_us, 1)
     delays[int(math.log2(delay_us) * LATENCY_BUCKETS_PER_DOUBLING)] += 1
@@ -166,7 +166,7 @@ def _is_first_arrival(sink: Any, sequence: int) -> bool:
     return not before & bit
 
 
-def _is_as_expected(sink: Any, pattern: bytes, datagram: bytes, mark: Mark) -> bool:
+def _is_as_expected(sink: Any, pattern: bytes, datagram: bytes, mark: Trailer) -> bool:
     expected = pattern + PADDING[: sink["padding_bytes"][mark.size]]
     found = without_counter(datagram[:-MARK_BYTES], int(sink["counter_at"]))
     return bool(sink["newest"] >= mark.oldest_version) and found == expected

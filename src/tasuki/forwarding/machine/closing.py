@@ -257,6 +257,8 @@ class Closing:
         if lacks_cells != vertex.lacks_cells:
             if not lacks_cells:
                 self._traffic.holds.hold_again(vertex)
+                if vertex.held and (segment := vertex.segment_to_claim) is not None:
+                    self._traffic.to_claim.append((vertex.generation, segment))
             vertex.lacks_cells, self.changed = lacks_cells, True
         if not (lacks_cells or run.standby or vertex.is_deposed):
             self.account()

@@ -102,9 +102,8 @@ def _delivers_before(first: Vertex, second: Vertex) -> bool:
 
 
 def _runs_before(resumed: Vertex, other: Vertex) -> bool:
-    """Whether an entry runs the same segment, in the same pass, on later packets than a resumed `Run`."""
+    """Whether an entry runs the same segment on later packets than a resumed `Run`."""
     ours, theirs = resumed.entry.action, other.entry.action
     if not (isinstance(ours, Run) and isinstance(theirs, Run)) or theirs.is_resumed:
         return False
-    is_same_step = (ours.segment, ours.earlier_passes) == (theirs.segment, theirs.earlier_passes)
-    return is_same_step and resumed.generation is other.generation
+    return ours.segment == theirs.segment and resumed.generation is other.generation

@@ -9,7 +9,7 @@ enum { WINDOW_WORDS = 32, WINDOW = (WINDOW_WORDS - 1) * 64 };
 typedef struct {
     u32 flow, sequence, sent_us;
     u16 oldest_version, size;
-} Stamp;
+} Trailer;
 
 typedef struct {
     double until, size_bounds[SIZES - 1];
@@ -52,7 +52,7 @@ PyObject *make_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Frame heads;
     u32 count;
     double offset, size_draw;
-    Stamp mark;
+    Trailer mark;
     if (!PyArg_ParseTuple(arguments, "w*y#IddIH", &view, &heads.bytes, &heads.length, &count, &offset, &size_draw,
                           &mark.sent_us, &mark.oldest_version))
         return NULL;
@@ -87,7 +87,7 @@ static bool is_first_arrival(Sink *sink, i64 sequence) {
     return *word != before;
 }
 
-static bool is_as_expected(const Sink *sink, Frame pattern, Frame datagram, Stamp mark) {
+static bool is_as_expected(const Sink *sink, Frame pattern, Frame datagram, Trailer mark) {
     size_t padding_bytes = (u16)sink->padding_bytes[mark.size];
     if (sink->newest < mark.oldest_version || datagram.length != pattern.length + padding_bytes + sizeof mark ||
         memcmp(datagram.bytes + pattern.length, padding, padding_bytes))
@@ -99,7 +99,7 @@ static bool is_as_expected(const Sink *sink, Frame pattern, Frame datagram, Stam
            !memcmp(datagram.bytes + after, pattern.bytes + after, pattern.length - after);
 }
 
-static void count_right(Sink *sink, Frame datagram, Stamp mark) {
+static void count_right(Sink *sink, Frame datagram, Trailer mark) {
     sink->right++;
     if (sink->counter_lead == SHARED || sink->counter_at < 0 ||
         (size_t)sink->counter_at + COUNTER_BYTES > datagram.length)
@@ -122,7 +122,7 @@ PyObject *sift_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
     const size_t sink_count = sinks.len / sizeof(Sink), width = sink_count ? patterns.len / sink_count : 0;
     Buffer doubtful = {0};
     for (u16 tag; next_record(&records, &tag, &datagram);) {
-        Stamp mark = {.size = SIZES};
+        Trailer mark = {.size = SIZES};
         if (datagram.length > sizeof mark)
             memcpy(&mark, datagram.bytes + datagram.length - sizeof mark, sizeof mark);
         size_t row = mark.flow;

@@ -4,6 +4,7 @@ No clock runs here. A node cannot tell whether a packet has a path, so it gives 
 or when a leader orders a sweep. With no leader, packets wait for one.
 """
 
+import heapq
 from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -81,18 +82,18 @@ class PacketBuffer:
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
-        """Puts one place's packets behind another's, and says how many. They gain no time by it."""
+        """Says how many packets there were. They gain no time by it, and stay ahead of later ones."""
         if end not in self._lots:
             return 0
-        self._open(to).extend(lots := self._close(end))
+        lots = self._close(end)
+        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.number))
         return sum(lot.batch.packets for lot in lots)
 
     def move_ahead(self, end: NoRoute, to: NoRoute) -> int:
         """The same for packets that are older than all that wait there."""
-        lots = len(self._lots[end])
-        packets = self.move(end, to)
-        self._lots[to].rotate(lots)
-        return packets
+        lots = self._close(end)
+        self._open(to).extendleft(reversed(lots))
+        return sum(lot.batch.packets for lot in lots)
 
     def take_one_turn(self, end: NoRoute) -> list[Batch]:
         pieces, turn_bytes = [], 0
