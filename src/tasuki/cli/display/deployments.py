@@ -30,6 +30,7 @@ _MEANINGS = {
     "no_path": "no path with all the program's segments was left",
     "link_overload": "a link was full",
     "switch_failure": "lost with a node that failed; an upper bound",
+    "overtaken": "held up by a failure until a later packet had met its register",
     "unknown_vni": "no port at that endpoint has the VNI",
     "unknown_tag": "its routes were gone",
     "malformed": "not VXLAN, cut short, or from a host that is not among its tenant's senders",

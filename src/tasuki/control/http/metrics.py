@@ -140,7 +140,7 @@ def _from_zero(
     deployments: Sequence[api.Deployment], drops: Sequence[api.Drops]
 ) -> dict[tuple[str, str, str], int]:
     """`increase()` misses the first drops of a series that begins with them, so alarming ones begin at 0."""
-    alarming = ("no_path", "link_overload", "fabric_overload", "switch_failure", "over_budget")
+    alarming = ("no_path", "link_overload", "fabric_overload", "switch_failure", "overtaken", "over_budget")
     zeros = {(d.name, d.tenant or "", reason): 0 for d in deployments for reason in alarming}
     zeros["", "", "unknown_tag"] = 0
     return zeros | {(row.deployment or "", row.tenant or "", row.reason): row.packets for row in drops}
