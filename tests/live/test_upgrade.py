@@ -35,7 +35,7 @@ class Version:
         _assign(package / "__init__.py", {"__version__": version})
         _assign(package / "software.py", numbers)
         with (package / "control" / "schema.py").open("a") as file:
-            file.write(f"_MIGRATIONS += (lambda tables: None,) * {schema - SCHEMA}\n")
+            file.write(f"_MIGRATIONS += ([],) * {schema - SCHEMA}\n")
 
     def start(self, *arguments) -> subprocess.Popen:
         command = [sys.executable, "-P", "-m", "tasuki", *map(str, arguments)]
