@@ -39,6 +39,8 @@ def observed_with(situation: Situation, reports: Mapping[str, NodeReport | None]
 
 
 class Scenario(World):
+    is_strict = False
+
     def __init__(self, fabric: Fabric | None = None, policy: Policy = DEFAULT_POLICY) -> None:
         self.policy = policy
         super().__init__(0, Weather(), fabric=fabric or small_clos())

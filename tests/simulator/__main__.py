@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -10,54 +11,71 @@ from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
 from tests.simulator.paths import ReturningWorld
+from tests.simulator.promises import LOSS, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
+from tests.simulator.registers import RegisterWorld
 from tests.simulator.stops import StoppingWorld
+from tests.simulator.verdicts import FORK, REORDER, UNDONE
 from tests.simulator.world import World
 from tests.simulator.writes import WritingWorld
 
+WORLDS = {
+    "writes": (WritingWorld, "tenants also write entries"),
+    "copies": (CopyingWorld, "they write, and programs make copies and passes"),
+    "paths": (ReturningWorld, "each packet that has a path must arrive"),
+    "lasting": (LastingWorld, "faults do not heal, and racks may be idle"),
+    "refits": (RefittingWorld, "the fabric changes, and machines are upgraded"),
+    "stops": (StoppingWorld, "the cluster is stopped, started and restored"),
+    "liveness": (PatientWorld, "one operation at a time, with rest between"),
+    "interruptions": (InterruptedWorld, "a few at a time, with rest between"),
+    "registers": (RegisterWorld, "pauses, kills and partitions are aimed at registers"),
+}
+CLASSES = {FORK: "fork", UNDONE: "undone write", REORDER: "reorder", PROGRESS: "stuck", LOSS: "loss"}
+OTHER = "other"
 
-def failure_of(seed: int, kind: str | None, world: type[World]) -> str | None:
+
+def failure_of(seed: int, kind: str | None, world: type[World], *, is_strict: bool) -> tuple[str, str] | None:
+    """Returns the class of a seed's failure, and its description."""
+    World.is_strict |= is_strict
     try:
         world.of(seed, kind).run()
+    except BrokenPromiseError as error:
+        return CLASSES.get(error.promise, OTHER), str(error)
     except Exception as error:
-        return f"seed {seed}: {error!r:.300}"
+        return OTHER, repr(error)
     return None
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
     parser.add_argument("--seeds", type=int, default=20_000)
     parser.add_argument("--first", type=int, default=0)
-    parser.add_argument("--processes", type=int)
+    parser.add_argument("--jobs", "--processes", type=int, help="by default one for each core")
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--kind", choices=World.KINDS, help="by default the seeds take turns")
-    parser.add_argument("--writes", action="store_true", help="tenants also write entries")
-    parser.add_argument(
-        "--copies", action="store_true", help="they write, and programs make copies and passes"
-    )
-    parser.add_argument("--paths", action="store_true", help="each packet that has a path must arrive")
-    parser.add_argument("--lasting", action="store_true", help="faults do not heal, and racks may be idle")
-    parser.add_argument("--refits", action="store_true", help="the fabric changes, and machines are upgraded")
-    parser.add_argument("--stops", action="store_true", help="the cluster is stopped, started and restored")
-    parser.add_argument("--liveness", action="store_true", help="one operation at a time, with rest between")
-    parser.add_argument("--interruptions", action="store_true", help="a few at a time, with rest between")
-    args = parser.parse_args()
-    world = CopyingWorld if args.copies else WritingWorld if args.writes else World
-    world = ReturningWorld if args.paths else world
-    world = LastingWorld if args.lasting else world
-    world = RefittingWorld if args.refits else world
-    world = StoppingWorld if args.stops else world
-    world = PatientWorld if args.liveness else world
-    world = InterruptedWorld if args.interruptions else world
+    parser.add_argument("--strict", action="store_true", help="hold any world to the rules of --registers")
+    worlds = parser.add_mutually_exclusive_group()
+    for name, (world, about) in WORLDS.items():
+        worlds.add_argument(f"--{name}", dest="world", action="store_const", const=world, help=about)
+    parser.set_defaults(world=World)
+    return parser.parse_args()
+
+
+def main() -> None:
+    args = parse_arguments()
     if args.replay is not None:
-        return world.of(args.replay, args.kind, log=print).run()
-    seeds = range(args.first, args.first + args.seeds)
-    with ProcessPoolExecutor(args.processes) as pool:
-        failures = list(
-            filter(None, pool.map(partial(failure_of, kind=args.kind, world=world), seeds, chunksize=8))
-        )
-    print(*failures, f"{args.seeds - len(failures)} passed, {len(failures)} failed", sep="\n")
-    sys.exit(bool(failures))
+        World.is_strict |= args.strict
+        return args.world.of(args.replay, args.kind, log=print).run()
+    seeds, counts = range(args.first, args.first + args.seeds), Counter()
+    run = partial(failure_of, kind=args.kind, world=args.world, is_strict=args.strict)
+    with ProcessPoolExecutor(args.jobs) as pool:
+        for seed, failure in zip(seeds, pool.map(run, seeds, chunksize=4), strict=True):
+            if failure:
+                counts[failure[0]] += 1
+                print(f"{failure[0]}: seed {seed}: {failure[1]:.300}", flush=True)
+    by_class = ", ".join(f"{counts[name]} {name}" for name in (*CLASSES.values(), OTHER))
+    print(f"{args.seeds - counts.total()} passed, {counts.total()} failed: {by_class}")
+    sys.exit(bool(counts))
 
 
 if __name__ == "__main__":

@@ -229,7 +229,8 @@ class Leader:
         machines = {}
         for name in holders:
             process = self.world.wiring.processes.get(name)
-            if process and not process.paused and process.machine.cells(register):
+            is_hidden = self.world.is_strict and name in self.world.out_of_reach
+            if process and not process.paused and not is_hidden and process.machine.cells(register):
                 machines[name] = process.machine
         if not machines:
             return CellsRead()
@@ -360,8 +361,9 @@ class Driver:
 
     def turn(self) -> None:
         process = self._world.wiring.processes.get(self._node)
-        if process is None or process.paused or self._node in self._world.out_of_reach:
-            self._hear_nothing(is_dead=process is None)
+        is_hidden = self._node in self._world.out_of_reach
+        if process is None or process.paused or is_hidden:
+            self._hear_nothing(is_dead=process is None and not (is_hidden and self._world.is_strict))
             return
         self._silent_since_s, self._said_dead = None, None
         is_new_session = process is not self._process

@@ -34,7 +34,7 @@ def with_copies(deployment: str, build: Build) -> Build:
 
 
 @dataclass
-class History:
+class Life:
     """What the checker knows of a packet beyond `Packet`. `original` is the frame that entered."""
 
     original: bytes
@@ -54,11 +54,11 @@ class CopyingRunner(Runner):
 
     def process(self, port: int, frame: bytes) -> tuple[int, bytes, int]:
         promises = self.promises
-        history = promises.history_of(frame)
-        is_later_pass = bool(history.earlier_trails) and not promises.trail_of(frame)
+        life = promises.life_of(frame)
+        is_later_pass = bool(life.earlier_trails) and not promises.trail_of(frame)
         expect(is_later_pass == (port == p4.PASS_PORT), ONE_VERSION, f"a packet came in by port {port}")
         rows = self.replica.rows(self.revision)
-        promises.looked_up(history.original, self.binding.lineage, self.replica.tables, rows)
+        promises.looked_up(life.original, self.binding.lineage, self.replica.tables, rows)
         out_port, _, _ = promises.run(self.binding, self.cells, frame)
         copies = promises.copy(
             self.binding, frame, self.process_of_node.name, self.process_of_node.sighting()
@@ -73,7 +73,7 @@ class CopyingRunner(Runner):
 class CopyingPromises(WritePromises):
     def __init__(self) -> None:
         super().__init__()
-        self.histories: dict[int, History] = {}
+        self.lives: dict[int, Life] = {}
         self._passes: dict[str, int] = {}
         self._copying: set[str] = set()
 
@@ -86,45 +86,43 @@ class CopyingPromises(WritePromises):
         plain = super().runner(process, binding, cells)
         return CopyingRunner(self, binding, cells, plain.replica, process_of_node=process)
 
-    def history_of(self, frame: bytes) -> History:
-        return self.histories.setdefault(id(self._packet(frame)), History(frame))
+    def life_of(self, frame: bytes) -> Life:
+        return self.lives.setdefault(id(self._packet(frame)), Life(frame))
 
     def trail_of(self, frame: bytes) -> list[tuple[str, str]]:
         return self._packet(frame).trail
 
     def copy(self, binding: Binding, frame: bytes, maker: str, sighting: Sighting) -> list[bytes]:
         """Now and then a packet becomes two or three."""
-        packet, history, frames = self._packet(frame), self.history_of(frame), []
-        draw = _chance(frame, binding.segment, len(history.earlier_trails), among=6)
+        packet, life, frames = self._packet(frame), self.life_of(frame), []
+        draw = _chance(frame, binding.segment, len(life.earlier_trails), among=6)
         for _ in range(draw if draw < 3 and binding.segment in self._copying else 0):
             twin = replace(packet, trail=list(packet.trail), to_port=1 + len(self.packets) % 2, is_copy=True)
-            self.histories[id(twin)] = History(
-                history.original, list(history.earlier_trails), maker, sighting
-            )
+            self.lives[id(twin)] = Life(life.original, list(life.earlier_trails), maker, sighting)
             frames.append(frame[:-4] + len(self.packets).to_bytes(4))
             self.packets.append(twin)
         return frames
 
     def port_for(self, frame: bytes, out_port: int) -> int:
         """Half the packets that have ended a pass ask for another, if they may."""
-        packet, trails = self._packet(frame), self.history_of(frame).earlier_trails
+        packet, trails = self._packet(frame), self.life_of(frame).earlier_trails
         if not out_port:
             return 0
         if len(trails) + 1 == self._passes[packet.deployment] or _chance(frame, len(trails), among=2):
             return packet.to_port
         trails.append(packet.trail)
-        packet.trail = []
+        packet.trail, packet.passes = [], packet.passes + 1
         return p4.PASS_PORT
 
     def delivered(self, port, frame: bytes) -> None:
-        packet, original = self._packet(frame), self._packet(self.history_of(frame).original)
+        packet, original = self._packet(frame), self._packet(self.life_of(frame).original)
         self._oldest[id(packet)], self._possible[id(packet)] = (
             self._oldest[id(original)],
             self._possible[id(original)],
         )
         super().delivered(port, frame)
         trail = self.trail_of(frame)
-        same = all(earlier == trail for earlier in self.history_of(frame).earlier_trails)
+        same = all(earlier == trail for earlier in self.life_of(frame).earlier_trails)
         expect(same, ONE_VERSION, f"the passes of {self._packet(frame)} met different versions")
 
     def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
@@ -142,16 +140,16 @@ class CopyingPromises(WritePromises):
         """Lost copies whose maker was killed before it reported them count as one loss for each packet."""
         unknown, with_a_loss = {}, set()
         for packet in self.packets:
-            history = self.histories.get(id(packet))
-            if packet.is_copy and not packet.delivered and self._may_be_unreported(history):
-                unknown[history.original] = packet
+            life = self.lives.get(id(packet))
+            if packet.is_copy and not packet.delivered and self._may_be_unreported(life):
+                unknown[life.original] = packet
                 continue
-            if history and not packet.delivered:
-                with_a_loss.add(history.original)
+            if life and not packet.delivered:
+                with_a_loss.add(life.original)
             yield packet
         yield from (packet for original, packet in unknown.items() if original not in with_a_loss)
 
-    def _may_be_unreported(self, copy: History) -> bool:
+    def _may_be_unreported(self, copy: Life) -> bool:
         is_unstored = self._stored_sequences[copy.made_at.boot] <= copy.made_at.sequence
         return is_unstored and copy.made_at.boot in self.killed_boots
 

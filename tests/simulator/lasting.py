@@ -48,16 +48,14 @@ class LastingWorld(ReturningWorld):
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=self.endpoints_died)
 
     def _fail_for_good(self) -> None:
-        self.nodes_failed = True
+        self.note_failure()
         name, kind = (
             self.rng.choice(sorted(self.wiring.processes)),
             self.rng.choice(["kill", "pause", "cut", "cut"]),
         )
         self.note(f"! {kind} {name} for good")
         if kind == "kill":
-            self.promises.taken_for_dead.add(name)
-            self.endpoints_died |= name in self.fabric.endpoints
-            self.wiring.kill(name)
+            self.kill(name)
         elif kind == "pause":
             self.wiring.processes[name].paused = True
         else:

@@ -97,9 +97,7 @@ class PatientWorld(World):
         for name in list(self.leader.state.maintenance):
             self.change(intent.end_maintenance, name, "operator")
         self.come_to_rest()
-        self.promises.check_accounts(
-            self.leader.state, nodes_failed=self.nodes_failed, endpoints_died=self.endpoints_died
-        )
+        self.check_accounts()
 
     def _undecided(self) -> object:
         """Every drain must be decided. While no node is dead, every edit that is not paused must be live."""
@@ -179,12 +177,10 @@ class PatientWorld(World):
         node = self.rng.choice(sorted(self.wiring.processes))
         kind = self.rng.choice(("kill", "pause", "lose touch with"))
         self.note(f"! {kind} {node} for good")
-        self.nodes_failed = True
+        self.note_failure()
         self._dead.add(node)
         if kind == "kill":
-            self.endpoints_died |= node in self.fabric.endpoints
-            self.promises.taken_for_dead.add(node)
-            self.wiring.kill(node)
+            self.kill(node)
         elif kind == "pause":
             self.wiring.processes[node].paused = True
         else:

@@ -3,7 +3,9 @@
 import json
 import random
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
@@ -18,7 +20,8 @@ FENCE_S = 0.9
 
 
 class Cells:
-    def __init__(self, _width_bits: int, _size: int) -> None:
+    def __init__(self, switch: str, _width_bits: int, _size: int) -> None:
+        self.switch = switch
         self.values: dict[str, int] = {}
         self.changed: set[str] = set()
 
@@ -26,6 +29,11 @@ class Cells:
         self.values[key] = self.values.get(key, 0) + 1
         self.changed.add(key)
         return self.values[key]
+
+    def swap(self, key: str, value: int) -> int:
+        old, self.values[key] = self.values.get(key, 0), value
+        self.changed.add(key)
+        return old
 
     def restore(self, page) -> None:
         self.apply(page.packed)
@@ -65,7 +73,7 @@ class Process:
     def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
         self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
         self.machine = NodeMachine(
-            name, fabric, segments=self._runner, new_cells=Cells, new_loop=self._new_loop
+            name, fabric, segments=self._runner, new_cells=partial(Cells, name), new_loop=self._new_loop
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -134,6 +142,18 @@ class Process:
             once_admitted=self.machine.once_admitted(),
         )
 
+    def use_cells(self, register: str, generation: int, *, writes: bool) -> None:
+        """Reads or writes a register for a controller, as `Node.use_cells` and `Node.write_once` do."""
+        machine, histories = self.machine, self.promises.histories
+        cells = machine.cells(register)
+        if cells is None or not machine.owns(register, generation):
+            return
+        if writes and not machine.awaits_standby(register, generation):
+            write = histories.write(register, cells)
+            machine.note_order(register, generation, (str(write.number), histories.now_s))
+        read, self.stirred = histories.begin_read(register, cells), True
+        machine.when_safe(register, generation, lambda is_safe: is_safe and histories.answer(read))
+
     def sighting(self) -> Sighting:
         return Sighting(self.boot, self._sequence)
 
@@ -155,8 +175,15 @@ class Wiring:
         self.processes: dict[str, Process] = {}
         self.cut: set[frozenset[str]] = set()
         self.long_silent: set[str] = set()
+        self.after_reading: Callable[[], None] | None = None
+        """Is called between each node's reading and its sending. It may kill or pause any node."""
         for name in fabric.neighbours:
             self.start(name)
+
+    @property
+    def has_queues(self) -> bool:
+        processes = self.processes.values()
+        return any(session.queues[each.name] for each in processes for session in each.sessions.values())
 
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
@@ -169,7 +196,7 @@ class Wiring:
 
     def turn(self, now_s: float, *, tick: bool) -> None:
         for process in self.rng.sample(list(self.processes.values()), len(self.processes)):
-            if process.paused:
+            if not self._runs(process):
                 continue
             if process.loading and now_s >= process.loading:
                 process.loading, process.stirred = None, True
@@ -180,6 +207,10 @@ class Wiring:
             if process.machine.needs_turn:
                 process.machine.next_turn()
             self._receive(process)
+            if self.after_reading:
+                self.after_reading()
+                if not self._runs(process):
+                    continue
             while not process.machine.settled or process.stirred or process.machine.waiting:
                 self._act(process)
                 self._send(process, now_s)
@@ -187,6 +218,13 @@ class Wiring:
                     break
             if tick:
                 self._probe(process, now_s)
+
+    def is_awake(self, process: Process) -> bool:
+        """Says whether a node runs, and has dealt with the end of any pause."""
+        return self._runs(process)
+
+    def _runs(self, process: Process) -> bool:
+        return not process.paused and self.processes.get(process.name) is process
 
     def _answers(self, process: Process, neighbour: str) -> bool:
         peer = self.processes.get(neighbour)
@@ -234,9 +272,10 @@ class Wiring:
             elif neighbour not in process.sessions and not self._dial(process, neighbour):
                 self._end(process, neighbour)
                 continue
-            process.sessions[neighbour].queues[neighbour].extend(
-                process.machine.take(neighbour, float("inf"))
-            )
+            process.sessions[neighbour].queues[neighbour].extend(self._take(process, neighbour))
+
+    def _take(self, process: Process, neighbour: str) -> list:
+        return process.machine.take(neighbour, float("inf"))
 
     def _dial(self, process: Process, neighbour: str) -> bool:
         peer = self.processes.get(neighbour)

@@ -109,9 +109,8 @@ class ReturningWorld(World):
             return
         if name in self.fabric.switches and self.rng.random() < 0.3:
             self.note(f"! kill {name}")
-            self.nodes_failed = True
-            self.promises.taken_for_dead.add(name)
-            self.wiring.kill(name)
+            self.note_failure()
+            self.kill(name)
             self._failures.append(Failure(name, math.inf))
             return
         seconds = self.rng.choice([2, 4, 7, 12])
@@ -125,7 +124,7 @@ class ReturningWorld(World):
         """These nodes keep running, out of reach of all others and of the control plane."""
         self.note(f"! {' and '.join(sorted(side))} are cut off for {seconds} s")
         links = {frozenset((a, b)) for a in side for b in self.fabric.neighbours[a] if b not in side}
-        self.nodes_failed = True
+        self.note_failure()
         self.out_of_reach |= side
         self.wiring.cut |= links
         self.after(seconds, partial(self.out_of_reach.difference_update, side))

@@ -11,6 +11,8 @@ from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pip
 from tasuki.forwarding.packets import MARKER, Records, record, split_records
 from tasuki.rollout import Build, Generation, Stage, State, packet_counts
 from tasuki.wire.p4runtime.externs import BankKey
+from tests.simulator import verdicts
+from tests.simulator.histories import Histories, Write
 
 DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
     "acknowledged deployments survive",
@@ -20,6 +22,7 @@ DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
     "drops need a cause, and are counted",
 )
 PROGRESS = "it settles once the faults end"
+LOSS = "edits and drains lose no packet"
 
 
 class BrokenPromiseError(Exception):
@@ -48,6 +51,13 @@ class Packet:
     vni: int
     to_port: int
     oldest_allowed: int
+    serial: int
+    """Its place among all that were sent. A copy has its original's."""
+    sent_s: float
+    flow: tuple[str, int, int]
+    """Its endpoint, its VNI and its Ethernet source."""
+    passes: int = 1
+    writes: tuple[Write, ...] = field(default=(), repr=False)
     trail: list[tuple[str, str]] = field(default_factory=list)
     delivered: bool = False
     met_an_outage: bool = False  # Its endpoint had been killed, or taken for dead, before taking it in.
@@ -70,7 +80,11 @@ class Runner:
 
 
 class Promises:
+    is_strict = False
+    """Whether registers are held to `verdicts.py`."""
+
     def __init__(self) -> None:
+        self.histories = Histories()
         self.packets: list[Packet] = []
         self.arrivals: list[Packet] = []
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
@@ -90,9 +104,12 @@ class Promises:
         for segment in build.chain.segments:
             self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1]
 
-    def datagram(self, deployment: str, port: Port, to_port: int) -> bytes:
-        self.packets.append(Packet(deployment, port.endpoint, port.vni, to_port, self.live[deployment]))
-        return record(0, struct.pack("!II12xI", 1 << 27, port.vni << 8, len(self.packets) - 1))
+    def datagram(self, deployment: str, port: Port, to_port: int, source: int = 0) -> bytes:
+        serial, now_s, flow = len(self.packets), self.histories.now_s, (port.endpoint, port.vni, source)
+        self.packets.append(
+            Packet(deployment, port.endpoint, port.vni, to_port, self.live[deployment], serial, now_s, flow)
+        )
+        return record(0, struct.pack("!II8xII", 1 << 27, port.vni << 8, source, serial))
 
     def _packet(self, frame: bytes) -> Packet:
         return self.packets[int.from_bytes(frame[-4:])]
@@ -117,6 +134,8 @@ class Promises:
         for register in binding.registers:
             self.seen[register.id].append(cells[register.name].add_one("packets"))
             self.met[register.id].append(packet)
+            flow = *packet.flow, packet.passes
+            packet.writes += (self.histories.write(register.id, cells[register.name], flow, packet.serial),)
         return packet.to_port if self._segments[binding.segment][1] else 0, frame, 0
 
     def delivered(self, port: Port, frame: bytes) -> None:
@@ -124,6 +143,8 @@ class Promises:
         expect(not packet.delivered, ONE_VERSION, f"{packet} was delivered twice")
         packet.delivered = True
         self.arrivals.append(packet)
+        for write in packet.writes:
+            self.histories.show(write)
         allowed = [
             b for version, b in self.stored[packet.deployment].items() if version >= packet.oldest_allowed
         ]
@@ -218,6 +239,8 @@ class Promises:
 
     def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
         """Called at the end, when nothing is in flight."""
+        if self.is_strict:
+            self.check_histories(state)
         lost = Counter(packet.deployment for packet in self.packets if not packet.delivered)
         excused = Counter(packet.deployment for packet in self.packets if self._is_beyond_counting(packet))
         all_counts, unexplained, uncounted = packet_counts(state), 0, Counter()
@@ -275,6 +298,26 @@ class Promises:
             since -= 1
         return since
 
+    def has_one_copy(self, deployment: str) -> bool:
+        return any(build.chain.service.copies == 1 for build in self.stored[deployment].values())
+
+    def check_histories(self, state: State) -> None:
+        """Raises the gravest of the verdicts on the registers, and notes the others."""
+        found = []
+        for register in self.histories.last_made:
+            name = register.partition(":")[0]
+            is_gone = name not in state.deployments
+            judge = verdicts.Judge(
+                self.histories, register, has_one_copy=self.has_one_copy(name), is_gone=is_gone
+            )
+            found += judge.verdicts()
+        found.sort(key=lambda verdict: verdicts.GRAVEST_FIRST.index(verdict.promise))
+        if found:
+            error = BrokenPromiseError(found[0].promise, found[0].how)
+            for verdict in found[1:10]:
+                error.add_note(f"{verdict.promise}: {verdict.how}")
+            raise error
+
     def _check_registers(self, state: State, *, nodes_failed: bool) -> None:
         for register, values in self.seen.items():
             name = register.split(":")[0]
@@ -288,4 +331,8 @@ class Promises:
                 f"{name}: a false alarm",
             )
             exact = values == list(range(1, len(values) + 1))
-            expect(exact or (nodes_failed and excused), NO_DROPS, f"{register} counted {values}")
+            expect(
+                self.is_strict or exact or (nodes_failed and excused),
+                NO_DROPS,
+                f"{register} counted {values}",
+            )

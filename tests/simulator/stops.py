@@ -78,6 +78,8 @@ class StoppingWorld(World):
         if self._has_missed_nodes:
             self.nodes_failed = self.endpoints_died = True
         for name in list(self.wiring.processes):
+            if self._has_missed_nodes:
+                self.give_up(name)
             self.wiring.kill(name)
             self.wiring.start(name)
         self.after(5, self._start)
@@ -94,7 +96,9 @@ class StoppingWorld(World):
         """Replace the store with a backup of this very moment, so that nothing acknowledged is given up."""
         self.note("! the store is restored")
         self._depose()
-        self.nodes_failed = True
+        self.note_failure()
+        for name in self.wiring.processes:
+            self.give_up(name)
         saved = ledger.load_state(self.store.values)
         state = restoring.restored(
             saved, self.fabric, after_serial=saved.serial, now_s=self.now_s, latest=saved

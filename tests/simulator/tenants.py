@@ -92,7 +92,7 @@ def draw_fabric(rng: random.Random, setting: Setting = ROOMY, sizes: tuple[int, 
     )
 
 
-def _segment(
+def draw_segment(
     rng: random.Random, deployment: str, registers: tuple[Register, ...], setting: Setting
 ) -> ChainSegment:
     first, second = rng.randint(*setting.blocks), rng.randint(*setting.blocks)
@@ -101,7 +101,7 @@ def _segment(
     return ChainSegment(f"{deployment}:{rng.getrandbits(32):08x}", Needs(tables, arrays), registers)
 
 
-def _build(rng: random.Random, chain: Chain, banks: list[str | None]) -> Build:
+def build_of(rng: random.Random, chain: Chain, banks: list[str | None]) -> Build:
     fresh = tuple(bank or f"bank-{rng.getrandbits(32):08x}" for bank in banks)
     return Build(chain, "", "", tuple(segment.id for segment in chain.segments), fresh)
 
@@ -115,12 +115,12 @@ def first_build(
         ports, (Demand(1, 2, 1000, 256), Demand(2, 1, 1000, 256)), copies=rng.choice(setting.copies)
     )
     segments = tuple(
-        _segment(
+        draw_segment(
             rng, deployment, (Register(f"{deployment}:r{i}", f"r{i}", 32, 8),) * (rng.random() < 0.4), setting
         )
         for i in range(rng.randint(1, 3))
     )
-    return _build(rng, Chain(name, service, rng.randint(2, BUDGET_BYTES), segments), [None] * len(segments))
+    return build_of(rng, Chain(name, service, rng.randint(2, BUDGET_BYTES), segments), [None] * len(segments))
 
 
 def edited(
@@ -130,13 +130,13 @@ def edited(
     chain, banks = build.chain, list(build.banks)
     kind = rng.choices(["entries", "tables", "port", "nothing", "too large"], [3, 5, 1, 1, 1])[0]
     if kind == "entries":
-        return _build(rng, chain, [None] * len(banks))
+        return build_of(rng, chain, [None] * len(banks))
     if kind == "port":
         moved = replace(chain.service.ports[1], endpoint=rng.choice(sorted(fabric.endpoints)))
         chain = replace(chain, service=replace(chain.service, ports=(chain.service.ports[0], moved)))
     if kind == "too large":
-        return _build(rng, replace(chain, metadata_bytes=BUDGET_BYTES + 1), [None] * len(banks))
+        return build_of(rng, replace(chain, metadata_bytes=BUDGET_BYTES + 1), [None] * len(banks))
     segments = list(chain.segments)
     for i in rng.sample(range(len(segments)), rng.randint(1, len(segments))) if kind == "tables" else ():
-        segments[i], banks[i] = _segment(rng, deployment, segments[i].registers, setting), None
-    return _build(rng, replace(chain, segments=tuple(segments)), banks)
+        segments[i], banks[i] = draw_segment(rng, deployment, segments[i].registers, setting), None
+    return build_of(rng, replace(chain, segments=tuple(segments)), banks)

@@ -21,7 +21,7 @@ def test_every_promise_holds_for_copies_and_passes(first):
             error.add_note(f"Replay it with: python -m tests.simulator --copies --replay {seed}")
             raise
         copies += sum(packet.is_copy for packet in world.promises.packets)
-        later_passes += sum(len(each.earlier_trails) for each in world.promises.histories.values())
+        later_passes += sum(len(each.earlier_trails) for each in world.promises.lives.values())
     assert copies and later_passes
 
 

@@ -1,6 +1,7 @@
 """One run: tenants edit, operators drain, packets flow and things fail; then all is healed, and judged."""
 
 import hashlib
+import itertools
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -17,8 +18,10 @@ from tasuki.rollout import (
     CompileJob,
     Receipt,
     Situation,
+    Stage,
     State,
     Submission,
+    custody,
     intent,
     maintenance_progress,
     reconciler,
@@ -26,13 +29,16 @@ from tasuki.rollout import (
 )
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError, Store
+from tests.simulator.histories import Death, LossReport, Write
 from tests.simulator.nodes import Wiring
 from tests.simulator.promises import ALL_OR_NOTHING, DURABLE, NO_DROPS, PROGRESS, Promises, expect
 from tests.simulator.tenants import Setting
+from tests.simulator.timed_wiring import TimedWiring
 
 TICK_S = 0.1
 TURNS_PER_TICK = 3
 SETTLE_S = 90.0
+FLOWS_PER_PORT = 4
 STILL_S = 12.0
 """Longer than any timer after which the leader tries something again."""
 
@@ -61,6 +67,9 @@ class Weather:
 
 class World:
     KINDS = ("roomy", "tight", "paused", "tight-paused")
+    is_strict = False
+    """The one switch. Links have rates, nodes notice their pauses, each port has several flows, controllers
+    use registers, and those are held to `verdicts.py`."""
     leader_type = Leader
     promises_type = Promises
     policy = DEFAULT_POLICY
@@ -80,7 +89,11 @@ class World:
         self.setting = setting
         self.fabric = fabric or tenants.draw_fabric(self.rng, setting)
         self.network, self.store, self.promises = Network(self.fabric), Store(), self.promises_type()
-        self.wiring = Wiring(self.rng, self.fabric, self.promises)
+        self.wiring = (TimedWiring if self.is_strict else Wiring)(self.rng, self.fabric, self.promises)
+        self.promises.is_strict = self.is_strict
+        self.promises.histories.trace = log and (lambda text: log(f"{self.now_s:.1f} {text}"))
+        self.stored = State()
+        """The last state that has become durable."""
         self.leader: Leader | None = None
         self.deposed: Leader | None = None
         self.has_election = True
@@ -115,6 +128,9 @@ class World:
             all(p.delivered for p in self.promises.packets[sent:]), NO_DROPS, "a healed fabric still drops"
         )
         self.come_to_rest()
+        self.check_accounts()
+
+    def check_accounts(self) -> None:
         self.promises.check_accounts(
             self.leader.state, nodes_failed=self.nodes_failed, endpoints_died=self.endpoints_died
         )
@@ -152,9 +168,7 @@ class World:
     def _in_motion(self) -> object:
         if self._later or self.leader is None:
             return "faults to end"
-        if any(
-            session.queues[p.name] for p in self.wiring.processes.values() for session in p.sessions.values()
-        ):
+        if self.wiring.has_queues:
             return "links to empty"
         return not self.leader.reconciler.is_idle and "requests and moves to end"
 
@@ -182,6 +196,7 @@ class World:
 
     def tick(self, happen: Callable[[], None]) -> None:
         self.now_s += self.tick_s
+        self.promises.histories.now_s = self.now_s
         due, self._later = (
             [a for a in self._later if a[0] <= self.now_s],
             [a for a in self._later if a[0] > self.now_s],
@@ -220,6 +235,8 @@ class World:
 
     def storm(self) -> None:
         self.send_packets()
+        if self.is_strict and self.rng.random() < 0.2:
+            self.use_a_register()
         if self.leader:
             self.leader.crash_rate = self.weather.control_faults / 8
             self.leader.is_slow = True
@@ -232,7 +249,7 @@ class World:
             if self.rng.random() < chance:
                 happening()
         if self.weather.pauses and self.rng.random() < self.weather.pauses:
-            self._set_paused(self.rng.choice(self.setting.names), paused=True)
+            self.pause_a_rollout(self.rng.choice(self.setting.names), self.rng.uniform(1, 12))
 
     # Clients
 
@@ -249,7 +266,19 @@ class World:
                     [p for p in min(places, key=repr) if all(p in ports for ports in places)]
                 )
                 if process := self.wiring.processes.get(port.endpoint):
-                    process.datagrams.append(self.promises.datagram(name, port, self.rng.choice((1, 2))))
+                    source = self.rng.randrange(FLOWS_PER_PORT) if self.is_strict else 0
+                    datagram = self.promises.datagram(name, port, self.rng.choice((1, 2)), source)
+                    process.datagrams.append(datagram)
+
+    def use_a_register(self) -> None:
+        """A controller asks a holder of any committed generation, since its request may have been slow."""
+        committed = [each for each in self.stored.generations.values() if each.stage is Stage.COMMITTED]
+        uses = [
+            (g.number, r, name) for g in committed for r, row in g.routing.holders.items() for name in row
+        ]
+        for generation, register, name in self.rng.sample(uses, min(len(uses), 2)):
+            if (process := self.wiring.processes.get(name)) and self.wiring.is_awake(process):
+                process.use_cells(register, generation, writes=self.rng.random() < 0.3)
 
     def _edit(self) -> None:
         if self.leader is None:
@@ -317,6 +346,35 @@ class World:
         self.promises.note_leave_to_drop(state)
         if not self.nodes_failed:
             self.promises.check_links(state, self.fabric)
+        self._note_news(state)
+        self.stored = state
+
+    def _note_news(self, state: State) -> None:
+        """Records each loss that the leader reports, and traces the holders of each flip."""
+        histories, last = self.promises.histories, next(reversed(self.stored.events), 0)
+        for serial in itertools.takewhile(last.__lt__, reversed(state.events)):
+            if (event := state.events[serial]).kind == "register_writes_lost":
+                for register in filter(event.message.__contains__, histories.last_made):
+                    histories.reports[register].append(LossReport(self.now_s, self._kept(register)))
+        for number, generation in state.generations.items() if histories.trace else ():
+            before = self.stored.generations.get(number)
+            if not before or before.stage is not generation.stage:
+                parts = [f"= generation {number} of {generation.deployment}: {generation.stage.name.lower()}"]
+                parts += [f"{name} on {'+'.join(row)}" for name, row in generation.routing.holders.items()]
+                histories.trace("; ".join(parts))
+
+    def _kept(self, register: str) -> dict[str, Write | None]:
+        """Returns the last write on each living switch that the leader names as a holder or a keeper."""
+        current = self.stored.current(register.partition(":")[0])
+        names = {switch for switch, kept in custody.keepers_of(self.stored).items() if register in kept}
+        names.update(current.routing.holders.get(register, ()) if current else ())
+        machines = {
+            name: self.wiring.processes[name].machine for name in names & self.wiring.processes.keys()
+        }
+        return {
+            name: self.promises.histories.latest_in(machines[name].cells(register))
+            for name in sorted(machines)
+        }
 
     def change(self, decide: Callable[..., State | Refusal], *args, **options) -> int:
         return self.leader.ask(reconciler.Change(lambda situation: decide(situation, *args, **options)))
@@ -328,9 +386,11 @@ class World:
             leader.deleted.add(deployment)
         return intent.delete(situation, name, "tenant")
 
+    def pause_a_rollout(self, name: str, seconds: float) -> None:
+        self.after(seconds, partial(self._set_paused, name, paused=False))
+        self._set_paused(name, paused=True)
+
     def _set_paused(self, name: str, *, paused: bool) -> None:
-        if paused:
-            self.after(self.rng.uniform(1, 12), partial(self._set_paused, name, paused=False))
         known = self.leader and self.leader.state.named(name)
         if not paused and (self.leader is None or (known and known.paused)):
             self.after(0.2, partial(self._set_paused, name, paused=False))
@@ -401,13 +461,29 @@ class World:
         )
         self.fail_node(name, kind, seconds)
 
+    def note_failure(self) -> None:
+        """To be called once for each failure of the data plane, as it begins."""
+        self.nodes_failed = True
+        self.promises.histories.failures += 1
+
+    def kill(self, name: str) -> None:
+        """Kills a node as a failure does. To power off a drained switch excuses nothing, and is not this."""
+        self.promises.taken_for_dead.add(name)
+        self.endpoints_died |= name in self.fabric.endpoints
+        self.promises.histories.note_death(name, self.wiring.processes[name].machine.cells)
+        self.wiring.kill(name)
+
+    def give_up(self, name: str) -> Death:
+        """Records the operator's word that a switch's cells are not to be waited for."""
+        return self.promises.histories.note_death(
+            name, self.wiring.processes[name].machine.cells, is_given_up=True
+        )
+
     def fail_node(self, name: str, kind: str, seconds: float) -> None:
         self.note(f"! {kind} {name} for {seconds} s")
-        self.nodes_failed = True
+        self.note_failure()
         if kind == "kill":
-            self.promises.taken_for_dead.add(name)
-            self.endpoints_died |= name in self.fabric.endpoints
-            self.wiring.kill(name)
+            self.kill(name)
             self.after(seconds, lambda: name in self.wiring.processes or self.wiring.start(name))
         elif kind == "pause":
             process = self.wiring.processes[name]

@@ -1,0 +1,156 @@
+"""The judge of registers, on records that are written by hand. It must excuse the contract's losses alone."""
+
+import pytest
+
+from tests.simulator.histories import Histories, LossReport
+from tests.simulator.nodes import Cells
+from tests.simulator.verdicts import FORK, REORDER, TORN, UNDONE, Judge
+
+REGISTER, FLOW = "a:r", ("rack", 7, 0, 1)
+
+
+class Record:
+    """Switches `a`, `b` and `c` each have cells. `a` has run one packet, and `b` has its write."""
+
+    def __init__(self) -> None:
+        self.histories, self._sent = Histories(), 0
+        self.cells = {name: Cells(name, 32, 8) for name in "abc"}
+        self.run("a")
+        self.copy("a", "b")
+
+    def run(self, switch: str, *, is_delivered: bool = True, serial: int | None = None) -> None:
+        self.histories.now_s += 1
+        self._sent += 10
+        write = self.histories.write(REGISTER, self.cells[switch], FLOW, serial or self._sent)
+        if is_delivered:
+            self.histories.show(write)
+
+    def copy(self, source: str, target: str) -> None:
+        self.cells[target].values = dict(self.cells[source].values)
+
+    def read(self, switch: str) -> None:
+        self.histories.answer(self.histories.begin_read(REGISTER, self.cells[switch]))
+
+    def cut(self) -> None:
+        self.histories.failures += 1
+
+    def kill(self, switch: str) -> None:
+        self.histories.failures += 1
+        self.histories.note_death(switch, lambda _: self.cells[switch])
+        self.cells[switch] = Cells(switch, 32, 8)
+
+    def report(self, *holders: str) -> None:
+        kept = {name: self.histories.latest_in(self.cells[name]) for name in holders}
+        self.histories.reports[REGISTER].append(LossReport(self.histories.now_s, kept))
+        self.histories.now_s += 1
+
+    def broken(self, *, has_one_copy: bool = False) -> set[str]:
+        judge = Judge(self.histories, REGISTER, has_one_copy=has_one_copy, is_gone=False)
+        return {verdict.promise for verdict in judge.verdicts()}
+
+
+@pytest.fixture
+def record() -> Record:
+    return Record()
+
+
+def lose_a_lone_owner(record: Record) -> None:
+    record.cut()
+    record.run("a")
+    record.kill("a")
+
+
+def test_a_write_that_nothing_has_shown_may_be_lost_in_silence(record):
+    record.run("a", is_delivered=False)
+    record.run("b")
+    assert not record.broken()
+
+
+def test_a_write_that_only_a_later_packet_has_shown_may_not_be_lost(record):
+    record.run("a", is_delivered=False)
+    record.run("a")
+    record.run("b")
+    assert record.broken() == {UNDONE}
+
+
+def test_a_write_that_only_an_answer_has_shown_may_not_be_lost(record):
+    record.run("a", is_delivered=False)
+    record.read("a")
+    record.run("b")
+    assert record.broken() == {UNDONE}
+
+
+def test_an_answer_from_a_stale_copy_is_wrong(record):
+    record.run("a")
+    record.read("b")
+    assert record.broken() == {UNDONE}
+
+
+def test_a_report_excuses_no_fork_between_living_holders(record):
+    record.cut()
+    record.cut()
+    for switch in "abab":
+        record.run(switch)
+    record.report()
+    assert record.broken() == {FORK}
+
+
+@pytest.mark.parametrize(("has_one_copy", "broken"), [(False, {UNDONE}), (True, set())])
+def test_one_crash_may_cost_writes_only_where_there_is_one_copy(record, has_one_copy, broken):
+    record.run("a")
+    record.kill("a")
+    record.report("b")
+    record.run("b")
+    assert record.broken(has_one_copy=has_one_copy) == broken
+
+
+@pytest.mark.parametrize(("is_reported", "broken"), [(False, {UNDONE}), (True, set())])
+def test_a_lone_owners_writes_may_die_with_it_if_that_is_reported(record, is_reported, broken):
+    lose_a_lone_owner(record)
+    if is_reported:
+        record.report("b")
+    record.run("b")
+    assert record.broken() == broken
+
+
+def test_one_report_excuses_one_loss(record):
+    lose_a_lone_owner(record)
+    record.report("b")
+    record.copy("b", "c")
+    record.run("b")
+    record.kill("b")
+    record.run("c")
+    assert record.broken() == {UNDONE}
+
+
+def test_a_recovery_may_not_lose_what_a_living_holder_has(record):
+    lose_a_lone_owner(record)
+    record.report("b")
+    record.run("c")
+    assert record.broken() == {UNDONE}
+
+
+@pytest.mark.parametrize(("packets_after_its_return", "broken"), [(1, set()), (5, {FORK})])
+def test_a_holder_that_was_given_up_must_stop_once_it_is_back(record, packets_after_its_return, broken):
+    record.cut()
+    death = record.histories.note_death("a", lambda _: record.cells["a"], is_given_up=True)
+    record.report("a", "b")
+    for switch in "abab":
+        record.run(switch)
+    death.returned_s = record.histories.now_s
+    for switch in "a" * packets_after_its_return + "b":
+        record.run(switch)
+    assert record.broken() == broken
+
+
+def test_a_packet_that_meets_a_later_one_of_its_flow_is_reordered(record):
+    record.run("a", is_delivered=False, serial=21)
+    record.run("a", serial=20)
+    assert record.broken() == {REORDER}
+
+
+def test_a_copy_that_has_missed_one_cell_is_torn(record):
+    record.run("a", serial=12)
+    record.cells["b"].values["latest"] = record.cells["a"].values["latest"]
+    record.run("b", serial=15)
+    assert record.broken() == {TORN}

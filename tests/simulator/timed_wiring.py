@@ -1,0 +1,74 @@
+"""Wiring in which time matters as it does to real nodes: links have rates, and a node notices its pause."""
+
+import math
+import random
+
+from tasuki.fabric import Fabric
+from tasuki.forwarding.machine import Batch
+from tasuki.forwarding.messages import Writes
+from tests.simulator.nodes import FENCE_S, Process, Wiring
+from tests.simulator.promises import Promises
+
+BYTES_PER_TURN = (150, 400, 400, 5000)
+"""Each link has one of these. A packet takes 20 bytes and a register's changes about 50, so bursts queue."""
+CRAWLING_BYTES_PER_TURN = 4
+
+
+class TimedWiring(Wiring):
+    """A link that is `crawling` is nearly full of other traffic. That is no failure."""
+
+    def __init__(self, rng: random.Random, fabric: Fabric, promises: Promises) -> None:
+        super().__init__(rng, fabric, promises)
+        self.crawling: set[frozenset[str]] = set()
+        self._turns = 0
+        self._rates: dict[frozenset[str], int] = {}
+        self._credit: dict[tuple[str, str], tuple[float, int]] = {}  # In bytes, and as of which turn.
+        self._paused_since_s: dict[Process, float] = {}
+
+    @property
+    def has_queues(self) -> bool:
+        waiting = ((each, other) for each in self.processes.values() for other in each.machine.waiting)
+        return super().has_queues or any(self._credit_of(each.name, other) <= 0 for each, other in waiting)
+
+    def is_awake(self, process: Process) -> bool:
+        return super().is_awake(process) and process not in self._paused_since_s
+
+    def turn(self, now_s: float, *, tick: bool) -> None:
+        self._turns += 1
+        for process in self.processes.values():
+            if process.paused:
+                self._paused_since_s.setdefault(process, now_s)
+            elif process in self._paused_since_s:
+                self._wake(process, now_s - self._paused_since_s.pop(process))
+            elif self._turns % 3 == 0 and process.machine.needs_tick:
+                process.machine.tick()  # A node ticks twice as often as the world.
+        super().turn(now_s, tick=tick)
+
+    def _wake(self, process: Process, paused_s: float) -> None:
+        """A node finds that it stood still once a timer of its own is half a fence time late."""
+        for neighbour in process.silent_since_s:
+            process.silent_since_s[neighbour] += paused_s  # Silence counts only while its judge runs.
+        has_a_timer = process.machine.needs_tick or process.machine.awaited
+        if has_a_timer and paused_s > FENCE_S * self.rng.uniform(0.5, 1):
+            process.machine.note_standstill()
+            process.stirred = True
+
+    def _take(self, process: Process, neighbour: str) -> list:
+        credit_bytes = self._credit_of(process.name, neighbour)
+        items = process.machine.take(neighbour, credit_bytes, credit_bytes)
+        for item in items:
+            if isinstance(item, Batch | Writes):
+                credit_bytes -= len(item.records if isinstance(item, Batch) else item.cells)
+        self._credit[process.name, neighbour] = credit_bytes, self._turns
+        return items
+
+    def _credit_of(self, sender: str, receiver: str) -> float:
+        """A link keeps one turn's credit at most. An uplink has no limit."""
+        if sender in self.fabric.endpoints or receiver in self.fabric.endpoints:
+            return math.inf
+        link = frozenset((sender, receiver))
+        if link not in self._rates:
+            self._rates[link] = self.rng.choice(BYTES_PER_TURN)
+        rate = CRAWLING_BYTES_PER_TURN if link in self.crawling else self._rates[link]
+        credit_bytes, turn = self._credit.get((sender, receiver), (rate, 0))
+        return min(rate, credit_bytes + rate * (self._turns - turn))

@@ -1,0 +1,140 @@
+"""Judges the record in `histories.py` by what is promised of a register.
+
+1. **One history.** The shown writes, with all that they have met, lie on one line. A second branch is a
+   *fork* if both branches ran at the same time, and else an *undone write*.
+2. **Order.** Along every branch, each flow's packets come in the order in which they were sent.
+3. An answer has every write that was shown before it was asked for, and cells are never partly old.
+
+One branch may be lost only if all of this holds. A switch that had its last write was killed or given up.
+That was not the only failure since the fabric was at rest, unless the deployment has one copy. The leader
+reported the loss afterwards, and that report excuses no other. No living holder had any of the lost writes.
+And a holder that was given up added nothing to the branch once it was back.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+
+from tests.simulator.histories import Death, Histories, LossReport, Read, Write, includes
+
+FORK, UNDONE, REORDER, TORN = GRAVEST_FIRST = (
+    "a register has one history",
+    "no shown write is undone",
+    "flows keep their order",
+    "cells are copied whole",
+)
+FENCED_WITHIN_S = 2.0
+"""How long a holder that was given up may take, once its links work, to hear of that."""
+
+
+@dataclass(frozen=True)
+class Verdict:
+    promise: str
+    how: str
+
+
+class Judge:
+    """Judges one register. It `has_one_copy` if any version had, and `is_gone` if it was deleted."""
+
+    def __init__(self, histories: Histories, register: str, *, has_one_copy: bool, is_gone: bool) -> None:
+        self._histories, self._register = histories, register
+        self._has_one_copy, self._is_gone = has_one_copy, is_gone
+        self._unused_reports = list(histories.reports[register])
+        self._lost: set[Write] = set()
+        # For each write that a shown one has met: those that follow it, and the last shown one behind it.
+        self._children: defaultdict[Write | None, list[Write]] = defaultdict(list)
+        self._last_shown: dict[Write, Write] = {}
+        for write in reversed(histories.writes):
+            if write.register == register and (write.is_shown or write in self._last_shown):
+                last = self._last_shown.setdefault(write, write)
+                self._children[write.parent].append(write)
+                if write.parent and last.number > self._last_shown.get(write.parent, write.parent).number:
+                    self._last_shown[write.parent] = last
+
+    def verdicts(self) -> Iterator[Verdict]:
+        yield from self._branches()
+        yield from self._orders_and_cells()
+        yield from self._reads()
+
+    def _branches(self) -> Iterator[Verdict]:
+        losses = []
+        for branches in self._children.values():
+            by_end = sorted(branches, key=lambda first: self._last_shown[first].number)
+            losses += pairwise(by_end)
+        for lost, successor in sorted(losses, key=lambda pair: pair[1].number):
+            last = self._last_shown[lost]
+            self._lost.update(self._from(lost))
+            if objection := self._objection(lost, last, successor):
+                is_fork = last.number > successor.number
+                how = f"{self._register}: {successor} lacks all from {lost} to the shown {last}"
+                yield Verdict(FORK if is_fork else UNDONE, f"{how}, and {objection}")
+
+    def _from(self, first: Write) -> Iterator[Write]:
+        ahead = [first]
+        while ahead:
+            yield (write := ahead.pop())
+            ahead += self._children.get(write, ())
+
+    def _objection(self, lost: Write, last: Write, successor: Write) -> str | None:
+        """Says why a branch may not be lost, or else uses up the report of its loss."""
+        before = [death for death in self._histories.deaths if death.writes_before < successor.number]
+        deaths = [death for death in before if self._took(death, last)]
+        if not deaths:
+            return "no switch that had it was killed or given up"
+        if not any(each.is_given_up or each.failures > (0 if self._has_one_copy else 1) for each in deaths):
+            return f"the only failure was the one that killed {deaths[-1].switch}"
+        for death in deaths:
+            if death.switch == last.switch and last.at_s > death.returned_s + FENCED_WITHIN_S:
+                return f"{death.switch} was not fenced when it returned at {death.returned_s:.1f}"
+        if self._is_gone:
+            return None
+        reports = [report for report in self._unused_reports if report.at_s >= deaths[0].at_s]
+        for report in reports:
+            if not self._survivors(report, lost, before):
+                self._unused_reports.remove(report)
+                return None
+        if reports:
+            return f"{self._survivors(reports[0], lost, before)[0]} lived, and had some of them"
+        return "that loss was not reported"
+
+    def _took(self, death: Death, last: Write) -> bool:
+        is_its_own = death.is_given_up and death.switch == last.switch and last.number > death.writes_before
+        return is_its_own or includes(death.held.get(self._register), last)
+
+    @staticmethod
+    def _survivors(report: LossReport, lost: Write, deaths: Collection[Death]) -> list[str]:
+        gone = {death.switch for death in deaths if death.is_given_up or death.at_s >= report.at_s}
+        return [switch for switch, held in report.kept.items() if switch not in gone and includes(held, lost)]
+
+    def _orders_and_cells(self) -> Iterator[Verdict]:
+        ahead = [(first, {}, {}) for first in self._children.get(None, ())]
+        while ahead:
+            write, last_of_flow, cells = ahead.pop()
+            if write.overwrote != cells.get(write.cell, 0):
+                how = f"{write} found {write.overwrote} in {write.cell}, and not {cells.get(write.cell, 0)}"
+                yield Verdict(TORN, f"{self._register}: {how}")
+            cells[write.cell] = write.number
+            if write.flow and (earlier := last_of_flow.get(write.flow, write)).serial > write.serial:
+                how = f"packet {write.serial} made {write} after packet {earlier.serial} made {earlier}"
+                yield Verdict(REORDER, f"{self._register}: {how}, both of the flow {write.flow}")
+            last_of_flow[write.flow] = write
+            match self._children.get(write, ()):
+                case [only]:
+                    ahead.append((only, last_of_flow, cells))
+                case several:
+                    ahead += [(child, dict(last_of_flow), dict(cells)) for child in several]
+
+    def _reads(self) -> Iterator[Verdict]:
+        given_up = {death.switch for death in self._histories.deaths if death.is_given_up}
+        for read in self._histories.reads:
+            if read.register != self._register or read.shown_before in self._lost or read.switch in given_up:
+                continue
+            if not includes(read.found, read.shown_before) and not self._is_after_a_loss(read):
+                how = f"{read.switch} answered a read of {read.at_s:.1f} with {read.found or 'no write'}"
+                yield Verdict(UNDONE, f"{self._register}: {how}, though {read.shown_before} was shown")
+
+    def _is_after_a_loss(self, read: Read) -> bool:
+        """A register that loses its last writes, and is never written again, has no second branch."""
+        deaths = [death for death in self._histories.deaths if self._took(death, read.shown_before)]
+        return bool(deaths) and (self._is_gone or bool(self._unused_reports))
