@@ -345,7 +345,7 @@ def test_a_change_of_model_still_waits_for_its_machines_after_a_restore():
     replaced.machines["local"] = Machine(THIS_SOFTWARE, outdated=dict.fromkeys(switches, "boot"))
     copy = Backup(1, schema.migration({}), [])
     state = ledger.load_state(recovery.ledger_after_restore(copy, FABRIC, ledger.changes(State(), replaced)))
-    wait = changes.waiting_for(Situation(Network(state.topology.planned()), state, Observed(), 0.0))
+    wait = changes.waiting_for(Situation(Network(state.topology.planned({})), state, Observed(), 0.0))
     assert "restarted" in str(wait)
 
 

@@ -94,7 +94,7 @@ class RefittingLeader(Leader):
 
     def __init__(self, world: "RefittingWorld") -> None:
         if topology := ledger.topology_of(world.store.values):
-            world.fabric = topology.planned()
+            world.fabric = topology.planned(world.fabric.machines)
             world.network, world.cabled = Network(world.fabric), topology.cabled()
             for process in world.wiring.processes.values():
                 world.recable(process)

@@ -15,7 +15,9 @@ def test_a_version_goes_live_although_a_registers_only_holder_is_cut_off_for_goo
     LastingWorld.of(seed).run()
 
 
-@pytest.mark.xfail(reason="Not traced.", raises=BrokenPromiseError, strict=True)
-@pytest.mark.parametrize("seed", [4200220, 4200383])
+NOT_TRACED = pytest.mark.xfail(reason="Not traced.", raises=BrokenPromiseError, strict=True)
+
+
+@pytest.mark.parametrize("seed", [4200220, pytest.param(4200383, marks=NOT_TRACED)])
 def test_half_processed_packets_with_a_path_arrive_after_several_failures_with_no_leader(seed):
     ReturningWorld.of(seed).run()

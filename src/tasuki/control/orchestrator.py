@@ -58,10 +58,10 @@ class _Solvers:
 
     def __init__(self, settings: OrchestratorSettings) -> None:
         self._settings = settings
-        self._begin(settings.fabric)
+        self._begin(settings.fabric.on_machines(settings.directory.machines()))
 
     def follow(self, fabric: Fabric) -> None:
-        if fabric != self.network.fabric:
+        if fabric != self.network.fabric or fabric.machines != self.network.fabric.machines:
             self.workers.close()
             self._begin(fabric)
 
@@ -157,9 +157,9 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)
     if topology := state.topology:
-        solvers.follow(await asyncio.to_thread(topology.planned))
-        homes = topology.homes.items()
-        server.settings.directory.learn({name: _addresses(home) for name, home in homes if home.addresses})
+        directory, homes = server.settings.directory, topology.homes.items()
+        directory.learn({name: _addresses(home) for name, home in homes if home.addresses})
+        solvers.follow(await asyncio.to_thread(topology.planned, directory.machines()))
     leader = Leader(
         term,
         solvers.network,

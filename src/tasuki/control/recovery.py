@@ -82,7 +82,7 @@ def ledger_after_restore(
     """
     saved, topology = state_of(copy), None if is_moved else ledger.topology_of(replaced)
     if topology:
-        fabric = replace(topology, drained_links=frozenset()).planned()
+        fabric = replace(topology, drained_links=frozenset()).planned(fabric.machines)
     ours, theirs = lineage.of(replaced), lineage.of(copy.values)
     is_same_store = ours and theirs and ours.identity == theirs.identity
     latest = ledger.load_state(schema.migrated(replaced)) if is_same_store else None

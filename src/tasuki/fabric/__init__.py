@@ -15,7 +15,7 @@ from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.packing import free_room, pack
 from tasuki.fabric.refusal import Reason, Refusal
 from tasuki.fabric.service import Demand, Port, Service
-from tasuki.fabric.topology import Cabling, Endpoint, Fabric, Link, Switch, SwitchModel
+from tasuki.fabric.topology import Cabling, Endpoint, Fabric, Link, RiskGroup, Switch, SwitchModel
 
 TAG_BYTES = 2
 CARRIED_HEADER_PREFIX = "tasuki_out"
@@ -35,6 +35,7 @@ __all__ = [
     "Port",
     "Reason",
     "Refusal",
+    "RiskGroup",
     "Service",
     "StageUse",
     "Switch",

@@ -1,8 +1,10 @@
 """Switches, links and endpoints."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import Literal, NamedTuple
 
 from tasuki.fabric.needs import StageUse
 
@@ -73,12 +75,28 @@ class Cabling:
     single_homed: frozenset[str] = frozenset()
 
 
+RiskKind = Literal["machine", "domain", "switch"]
+
+
+class RiskGroup(NamedTuple):
+    """The nodes that one failure takes out together. Only a machine has endpoints among them."""
+
+    kind: RiskKind
+    name: str
+    nodes: frozenset[str]
+
+    @property
+    def label(self) -> str:
+        return f"{self.kind} {self.name}"
+
+
 @dataclass(frozen=True)
 class Fabric:
     """Switches and endpoints share one name space, and both are called nodes.
 
     No new route may cross one of the `drained_links`. The `slowed_links` may still be given more than their
-    speed. Only the planner's fabric has either, and a fabric file does not.
+    speed. `machines` names the machine that runs each node. Only the planner's fabric has any of these three,
+    and a fabric file does not.
     """
 
     name: str
@@ -89,6 +107,37 @@ class Fabric:
     endpoints: Mapping[str, Endpoint]
     drained_links: frozenset[frozenset[str]] = frozenset()
     slowed_links: frozenset[frozenset[str]] = frozenset()
+    machines: Mapping[str, str] = field(default_factory=dict, compare=False)
+
+    def on_machines(self, machines: Mapping[str, str]) -> "Fabric":
+        """Return the same fabric, with its nodes on these machines."""
+        return replace(self, machines={node: machines[node] for node in self.neighbours if node in machines})
+
+    @cached_property
+    def risk_groups(self) -> Mapping[str, tuple[RiskGroup, ...]]:
+        """Each node's machine, its domain and the switch itself, in that order.
+
+        A machine or a domain that has every switch is left out, since nothing could outlast its failure.
+        So is a domain of one switch.
+        """
+        members: dict[tuple[RiskKind, str], set[str]] = defaultdict(set)
+        for node, machine in self.machines.items():
+            members["machine", machine].add(node)
+        for switch in self.switches.values():
+            members["domain", switch.domain].add(switch.name)
+        found: dict[str, list[RiskGroup]] = {node: [] for node in (*self.switches, *self.endpoints)}
+        for (kind, name), nodes in members.items():
+            if not nodes >= self.switches.keys() and (kind == "machine" or len(nodes) > 1):
+                group = RiskGroup(kind, name, frozenset(nodes))
+                for node in nodes:
+                    found[node].append(group)
+        for name in self.switches:
+            found[name].append(RiskGroup("switch", name, frozenset([name])))
+        return {node: tuple(groups) for node, groups in found.items()}
+
+    def risk_groups_of(self, nodes: Iterable[str]) -> list[RiskGroup]:
+        """List, once each, the failures that would take out any of these nodes."""
+        return list(dict.fromkeys(group for node in nodes for group in self.risk_groups[node]))
 
     def cabling(self, node: str) -> Cabling:
         mbps = {neighbour: self.capacity_mbps.get((node, neighbour)) for neighbour in self.neighbours[node]}

@@ -28,6 +28,7 @@ from tasuki.place.model import (
     Route,
     Routing,
     SidePaths,
+    Witness,
     each_copy,
     most_route_entries,
 )
@@ -57,6 +58,7 @@ __all__ = [
     "Route",
     "Routing",
     "SidePaths",
+    "Witness",
     "each_copy",
     "first_limits",
     "gate",

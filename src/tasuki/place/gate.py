@@ -47,6 +47,7 @@ def gate(
     if malformed := tuple(_shape_faults(fabric, chain, placement, serving)):
         return malformed
     return (
+        *_arbiter_faults(fabric, chain, placement),
         *_budget_faults(fabric, chain),
         *_stage_faults(fabric, chain, placement, occupancy, serving),
         *transition_faults(chain, placement, serving),
@@ -97,6 +98,26 @@ def _meets_the_segments(chain: Chain, placement: Placement, route: Route) -> boo
         if all(copy.switch != route.path[visit] for copy in allowed):
             return False
     return True
+
+
+def _arbiter_faults(fabric: Fabric, chain: Chain, placement: Placement) -> Iterator[Reason]:
+    """Checks that each route of writes has a witness between the same holders, by way of a third node."""
+    side_paths, racks = placement.side_paths, {port.endpoint for port in chain.service.ports}
+    for index, (writes, witness) in enumerate(zip(side_paths.writes, side_paths.witnesses, strict=False)):
+        if not writes:
+            continue
+        holders = writes[0], writes[-1]
+        is_sound = (
+            witness is not None
+            and 0 < witness.arbiter_index < len(witness.path) - 1
+            and witness.arbiter not in holders
+            and (witness.path[0], witness.path[-1]) == holders
+            and all(b in fabric.neighbours.get(a, ()) for a, b in pairwise(witness.path))
+            and set(witness.path) - fabric.switches.keys() <= racks & {witness.arbiter}
+        )
+        if not is_sound:
+            message = f"The holders of segment {index} have no route by way of an arbiter."
+            yield Reason("no_path", message, subjects=holders)
 
 
 def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:

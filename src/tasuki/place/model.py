@@ -148,15 +148,42 @@ class Route:
 
 
 @dataclass(frozen=True, slots=True)
+class Witness:
+    """The second route from a segment's owner to its standby, by way of its arbiter.
+
+    It may visit a node more than once, holders included, so the arbiter is given by its place on the path.
+    The arbiter is never a holder. It is the only node of the path that may be an endpoint.
+    """
+
+    path: tuple[str, ...]
+    arbiter_index: int
+
+    @classmethod
+    def joining(cls, from_owner: tuple[str, ...], from_standby: tuple[str, ...]) -> "Witness":
+        return cls((*from_owner, *from_standby[-2::-1]), len(from_owner) - 1)
+
+    @property
+    def arbiter(self) -> str:
+        return self.path[self.arbiter_index]
+
+    @property
+    def halves(self) -> tuple[tuple[str, ...], tuple[str, ...]]:
+        """The paths to the arbiter from the owner, and from the standby."""
+        return self.path[: self.arbiter_index + 1], self.path[: self.arbiter_index - 1 : -1]
+
+
+@dataclass(frozen=True, slots=True)
 class SidePaths:
     """The paths that load links beside the routes. An empty one stands for none.
 
     `writes` go from the owner of each segment's registers to its standby. `ways_back` has one for each of a
     port's ECMP paths, from its last host to its first, for the packets that need another pass.
+    Each route of writes has one of the `witnesses` beside it, except in what was placed by Tasuki 0.3.0.
     """
 
     writes: tuple[tuple[str, ...], ...] = ()
     ways_back: Mapping[int, tuple[tuple[str, ...], ...]] = field(default_factory=dict)
+    witnesses: tuple[Witness | None, ...] = ()
 
 
 @dataclass(frozen=True, slots=True, weakref_slot=True)
@@ -339,3 +366,5 @@ class Routing:
     warnings: tuple[Reason, ...] = ()
     copiers: frozenset[str] = frozenset()
     side_paths: SidePaths = field(default_factory=SidePaths)
+    arbiters: Mapping[str, str] = field(default_factory=dict)
+    """The arbiter of each register that has a standby."""

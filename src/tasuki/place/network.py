@@ -157,8 +157,9 @@ class View:
     def _islands(self) -> list[int]:
         return list(connected_components(self._matrix, connection="strong")[1].tolist())
 
-    def _find_distances(self, goal: str) -> Sequence[int]:
+    def _find_distances(self, goal: str, avoiding: frozenset[str] = frozenset()) -> Sequence[int]:
         """Searches breadth first, with one product of a matrix and a vector for each hop."""
+        unreached = ~self.network.mask(avoiding)
         distances = np.full(len(self.present), FAR, dtype=np.int32)
         is_switch = goal in self.network.fabric.switches
         first = {goal} - self.absent if is_switch else self.beside(goal)
@@ -167,7 +168,8 @@ class View:
         hops = 0 if is_switch else 1
         while frontier.any():
             distances[frontier] = hops
-            frontier = (self._matrix @ frontier.astype(np.float32) > 0) & (distances == FAR)
+            unreached &= ~frontier
+            frontier = (self._matrix @ frontier.astype(np.float32) > 0) & unreached
             hops += 1
         # Indexing a memoryview gives a plain int, and is several times faster than indexing an array.
         return distances.data

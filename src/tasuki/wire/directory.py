@@ -54,6 +54,10 @@ class Directory:
     keyring: Keyring
     tls: Tls | None = None
 
+    def machines(self) -> dict[str, str]:
+        """Name the machine of each node."""
+        return {name: addresses.machine for name, addresses in self.nodes.items()}
+
     def learn(self, added: Mapping[str, NodeAddresses]) -> None:
         """Take in the nodes that the fabric has gained. Where it knows a device already, it knows better."""
         for name, addresses in added.items():

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Export, Import, Register, Run
-from tasuki.place.model import Chain, ChainSegment
+from tasuki.place.model import Chain, ChainSegment, Witness
 from tasuki.place.network import View
+from tasuki.place.routes.arbiters import Exposure, exposure, find_witness
 from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.paths import Ledger, Loads, Obstacles, Path, Pathfinder, add_load
+from tasuki.place.routes.paths import Ledger, Margin, Obstacles, Path, Pathfinder
 from tasuki.place.routes.traffic import Traffic
 
 _INDEX_BYTES = 4
@@ -78,8 +79,18 @@ def assign_hosts(
         present = [node for register in segment.registers for node in holders.get(register.id, ())[:1]]
         owner = next(host for host in (given[0], *present, *usable) if host in usable)
         standbys = (host for host in usable if host != owner and view.island(host) == view.island(owner))
-        assigned.append(Hosts((owner,), next(standbys, None)))
+        standby = next(standbys, None)
+        assigned.append(Hosts((owner,), standby if _has_an_arbiter(view, traffic, owner, standby) else None))
     return assigned
+
+
+def _has_an_arbiter(view: View, traffic: Traffic, owner: str, standby: str | None) -> bool:
+    """Says whether two holders reach a third switch or a rack. If they do not, no packet reaches them."""
+    if standby is None:
+        return False
+    holders = {owner, standby}
+    has_a_rack = any(not holders.isdisjoint(view.beside(rack)) for rack in traffic.endpoints.values())
+    return has_a_rack or not holders >= view.beside(owner) | view.beside(standby)
 
 
 def _best_island(
@@ -115,83 +126,69 @@ def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
     return bytes_per_s * 8e-6
 
 
-def replicate(
-    finder: Pathfinder, ledger: Ledger, segment: ChainSegment, hosts: Hosts, mbps: float, known: Path
-) -> tuple[list[Stream], Loads]:
-    """Routes the owner's writes and the witness as far apart as can be. Returns them with their load.
+@dataclass(frozen=True, slots=True)
+class Replication:
+    """The two routes from a segment's owner to its standby. Only the `writes` have capacity reserved."""
 
-    The writes keep to the `known` path if they can.
+    writes: Path
+    witness: Witness
+
+    def exposure(self, fabric: Fabric) -> Exposure:
+        return exposure(fabric, self.writes, self.witness)
+
+    def streams(self, fabric: Fabric, registers: tuple[Register, ...]) -> list[Stream]:
+        writes, witness = self.writes, self.witness.path
+        is_a_detour = len(set(witness)) < len(witness) or self.witness.arbiter in fabric.endpoints
+        if is_a_detour or witness == writes:
+            return [Stream(writes, Export(registers), registers)]
+        reaches = _relays_to_reach(fabric, writes, witness)
+        shared, streams = set(writes).intersection(witness[1:-1]), []
+        for path, export, reach in zip(
+            (writes, witness), (Export(registers), Export((), witness_of=registers)), reaches, strict=True
+        ):
+            export = replace(export, relays=reach.owner, shared=_relays_before(shared, path))
+            streams.append(Stream(path, export, registers, reach.standby, _relays_before(shared, path[::-1])))
+        return streams
+
+
+def replicate(
+    finder: Pathfinder,
+    ledger: Ledger,
+    hosts: Hosts,
+    mbps: float,
+    racks: Collection[str],
+    *,
+    known_writes: Path,
+    known_witness: Witness | None,
+) -> Replication | None:
+    """Routes the owner's writes and the witness as far apart as can be. There are none without a standby.
+
+    The writes keep to the known path if they can. Otherwise they may go round whatever the witness needs.
     """
-    load: Loads = {}
     if hosts.standby is None:
-        return [], load
-    ends = hosts.active[0], hosts.standby
-    writes = finder.take_again(known, *ends, ledger, mbps) or finder.find_with_room(*ends, ledger, mbps)
-    if writes is None:
-        return [], load
-    add_load(load, writes, mbps)
-    registers = segment.registers
-    witness = _witness_apart(finder, writes) or _witness_nearly_apart(finder, writes)
-    if witness is None:
-        return [Stream(writes, Export(registers), registers)], load
-    reaches = _relays_to_reach(finder.view.network.fabric, writes, witness)
-    shared, streams = set(writes).intersection(witness[1:-1]), []
-    for path, export, reach in zip(
-        (writes, witness), (Export(registers), Export((), witness_of=registers)), reaches, strict=True
-    ):
-        export = replace(export, relays=reach.owner, shared=_relays_before(shared, path))
-        streams.append(Stream(path, export, registers, reach.standby, _relays_before(shared, path[::-1])))
-    return streams, load
+        return None
+    fabric, ends = finder.view.network.fabric, (hosts.active[0], hosts.standby)
+
+    def beside(writes: Path | None) -> Replication | None:
+        witness = writes and find_witness(finder, writes, racks, known_witness)
+        return Replication(writes, witness) if writes and witness else None
+
+    if kept := finder.take_again(known_writes, *ends, ledger, mbps):
+        return beside(kept)
+    if (best := beside(finder.find_with_room(*ends, ledger, mbps))) is None:
+        return None
+    flaws, has_room = best.exposure(fabric), ledger.admits(mbps, Margin(), {})
+    for group in fabric.risk_groups_of(best.writes):
+        is_suspect = group.kind != "switch" or group in (*flaws.stop, *flaws.divide)
+        if any(flaws) and is_suspect and group.nodes.isdisjoint(ends):
+            other = beside(finder.find(*ends, Obstacles(group.nodes), has_room))
+            if other and other.exposure(fabric).badness(ends[1]) < flaws.badness(ends[1]):
+                best, flaws = other, other.exposure(fabric)
+    return best
 
 
 def _relays_before(switches: Collection[str], path: Path) -> tuple[int, ...]:
     return tuple(relays for relays, switch in enumerate(path[1:-1]) if switch in switches)
-
-
-def _witness_nearly_apart(finder: Pathfinder, writes: Path) -> Path | None:
-    """Finds a route that shares with that of the writes only the switches which no route can avoid.
-
-    With one route alone, a holder could not tell that it is cut off from the death of any relay.
-    """
-    ends = writes[0], writes[-1]
-    avoidable = frozenset(each for each in writes[1:-1] if finder.find(*ends, Obstacles(frozenset([each]))))
-    choices = [Obstacles.of_links(writes, avoidable), Obstacles(avoidable), Obstacles.of_links(writes)]
-    for obstacles in choices if avoidable else choices[:1]:
-        if witness := finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS):
-            return witness
-    return None
-
-
-def _witness_apart(finder: Pathfinder, writes: Path) -> Path | None:
-    """Finds a route that shares no switch with that of the writes.
-
-    If it can, it sees to it that the two cross a domain besides the holders', and not the same one.
-    Then a holder can tell the failure of the other's domain from that of any third.
-    """
-    fabric, ends = finder.view.network.fabric, (writes[0], writes[-1])
-    witness = finder.find(*ends, Obstacles.of_links(writes, writes[1:-1]), slack_hops=_SLACK_HOPS)
-    if witness is None:
-        return None
-    crossed = _third_domains(fabric, writes)
-
-    def is_good(path: Path) -> bool:
-        others = _third_domains(fabric, path)
-        return bool(crossed or others) and crossed.isdisjoint(others)
-
-    holders_domains = {fabric.switches[end].domain for end in ends}
-    if is_good(witness) or len(holders_domains) == 1:
-        return witness
-    avoided = crossed or holders_domains
-    switches = {name for name, switch in fabric.switches.items() if switch.domain in avoided}
-    obstacles = Obstacles.of_links(writes, switches.union(writes).difference(ends))
-    better = finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS, most_hops=len(witness) - 1 + _SLACK_HOPS)
-    return better if better and is_good(better) else witness
-
-
-def _third_domains(fabric: Fabric, path: Path) -> set[str]:
-    """Returns the domains of a route's relays, other than those of its ends."""
-    first, *between, last = (fabric.switches[switch].domain for switch in path)
-    return set(between) - {first, last}
 
 
 def _relays_to_reach(fabric: Fabric, writes: Path, witness: Path) -> list[_Reach]:

@@ -23,7 +23,7 @@ from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
-from tasuki.place.routes.registers import Holders, Stream
+from tasuki.place.routes.registers import Holders, Replication, Stream
 from tasuki.place.routes.traffic import (
     WRITES,
     EcmpPath,
@@ -123,8 +123,7 @@ class _Draft:
         self._traffic = Traffic(chain)
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
         self._finder = Pathfinder(view, chain, occupancy)
-        self._streams: list[Stream] = []
-        self._writes: list[Path] = []
+        self._replications: list[Replication | None] = []
         self._load: Loads = {}
         self.ecmp_paths: list[EcmpPath] = []
         self._ways_back: list[Path | None] = []
@@ -153,7 +152,7 @@ class _Draft:
             self._finder.footprint.update(self._view.beside(endpoint))
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ports_before = {port: load for port, load in before.items() if port != WRITES}
-        self._replicate(ledger, ports_before, before.get(WRITES, {}), side.writes)
+        self._replicate(ledger, ports_before, before.get(WRITES, {}), side)
         layer = EcmpRouter(
             self._finder, ledger, self._traffic, [hosts.active for hosts in self._hosts], max_hops
         )
@@ -194,19 +193,29 @@ class _Draft:
         return self._finder.find(start, goal, admits=admits)
 
     def _replicate(
-        self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load, known: Sequence[Path]
+        self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load, known: SidePaths
     ) -> None:
         """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
         for load in ports_before.values():
             ledger.add(load)
-        known = known or [()] * len(self._hosts)
-        for segment, hosts, path in zip(self._chain.segments, self._hosts, known, strict=True):
+        racks = self._traffic.endpoints.values()
+        known_writes, known_witnesses = iter(known.writes), iter(known.witnesses)
+        for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
             mbps = registers.writes_mbps(segment, self._traffic)
-            streams, load = registers.replicate(self._finder, ledger, segment, hosts, mbps, path)
-            self._writes.append(streams[0].path if streams else ())
-            self._streams += streams
-            self._charge(load)
-            ledger.add(load)
+            found = registers.replicate(
+                self._finder,
+                ledger,
+                hosts,
+                mbps,
+                racks,
+                known_writes=next(known_writes, ()),
+                known_witness=next(known_witnesses, None),
+            )
+            self._replications.append(found)
+            writes_load: Loads = {}
+            add_load(writes_load, found.writes if found else (), mbps)
+            self._charge(writes_load)
+            ledger.add(writes_load)
         for load in ports_before.values():
             ledger.add(load, -1)
         ledger.add({link: max(0.0, mbps - self._load.get(link, 0.0)) for link, mbps in writes_before.items()})
@@ -233,8 +242,9 @@ class _Draft:
         failures = Failures({}, {}, (), frozenset())
         if with_backups:
             failures = self._protect(graph, ecmp_paths, without_bypasses)
-        for stream in self._streams:
-            stream.add_to(graph)
+        for segment, found in zip(self._chain.segments, self._replications, strict=True):
+            for stream in found.streams(self._view.network.fabric, segment.registers) if found else ():
+                stream.add_to(graph)
         registers.keep_cells(graph, self._chain, self._hosts)
         lasting = frozenset(graph.nodes())
         warnings = [
@@ -266,6 +276,12 @@ class _Draft:
             warnings=tuple(warnings),
             copiers=graph.hosts_of({i for i, each in enumerate(self._chain.segments) if each.makes_copies}),
             side_paths=self._side_paths(),
+            arbiters={
+                register.id: found.witness.arbiter
+                for segment, found in zip(self._chain.segments, self._replications, strict=True)
+                if found
+                for register in segment.registers
+            },
         )
 
     def _side_paths(self) -> SidePaths:
@@ -273,7 +289,9 @@ class _Draft:
         for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):
             if self._chain.passes > 1:
                 ways_back[ecmp_path.port] = (*ways_back.get(ecmp_path.port, ()), way_back or ())
-        return SidePaths(tuple(self._writes) if any(self._writes) else (), ways_back)
+        found = self._replications if any(self._replications) else ()
+        writes = tuple(each.writes if each else () for each in found)
+        return SidePaths(writes, ways_back, tuple(each.witness if each else None for each in found))
 
     def _missing_ways_back(self) -> Iterator[Reason]:
         for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):

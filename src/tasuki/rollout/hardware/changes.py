@@ -55,7 +55,7 @@ def _update(situation: Situation, *, revise: bool = False, **changes: Any) -> No
     revision = serial if revise else topology.revision
     situation.state.set_topology(replace(topology, revision=revision, edition=serial, **changes))
     if revise:
-        forget_lost_detours(situation.state, topology_of(situation).planned())
+        forget_lost_detours(situation.state, topology_of(situation).planned(situation.fabric.machines))
 
 
 def forget_lost_detours(state: State, fabric: Fabric) -> None:
@@ -215,7 +215,7 @@ def foreseen(given: Situation) -> Situation:
     topology = replace(topology_of(given), drained_links=links_asked_for(given.state))
     if topology.change:
         topology = replace(topology, change=replace(topology.change, step=Step.MOVING))
-    draft = replace(given.draft(), network=Network(topology.planned()))
+    draft = replace(given.draft(), network=Network(topology.planned(given.fabric.machines)))
     forget_lost_detours(draft.state, draft.fabric)
     return replace(draft, memory=Memory(faults=given.memory.faults))
 

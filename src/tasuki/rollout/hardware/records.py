@@ -74,9 +74,13 @@ class Topology:
         """Whether the planner has both fabrics in hand."""
         return self.change is not None and self.change.step is not Step.STARTING
 
-    def planned(self) -> Fabric:
-        """Return the fabric on which deployments are placed and routed."""
+    def planned(self, machines: Mapping[str, str]) -> Fabric:
+        """Return the fabric on which deployments are placed and routed.
+
+        Each node is on the one of the `machines` that is given for it, or else at its home.
+        """
         fabric = as_planned(unpack(self.present), self.wanted) if self.is_under_way else unpack(self.present)
+        fabric = fabric.on_machines({**{node: home.machine for node, home in self.homes.items()}, **machines})
         return replace(fabric, drained_links=fabric.drained_links.union(map(frozenset, self.drained_links)))
 
     def cabled(self) -> Fabric:

@@ -165,7 +165,8 @@ def without_links(
     draft = _for_a_worker(replace(present, state=asked)), present.observed, present.now_s, present.policy
     splits: _Splits = ()
     while True:
-        outcome: Outcome | CompileJob = yield ForJob(CallJob(partial(_foretell, foretell, splits, *draft)))
+        job = CallJob(partial(_foretell, foretell, splits, present.fabric.machines, *draft))
+        outcome: Outcome | CompileJob = yield ForJob(job)
         if not isinstance(outcome, CompileJob):
             return outcome
         splits = yield from _with_split(admission, splits, outcome)
@@ -174,12 +175,13 @@ def without_links(
 def _foretell(
     foretell: Callable[[Situation], Procedure[Outcome]],
     splits: _Splits,
+    machines: Mapping[str, str],
     state: State,
     observed: Observed,
     now_s: float,
     policy: Policy,
 ) -> Outcome | CompileJob:
-    draft = _under_way(state, observed, now_s, policy)
+    draft = _under_way(machines, state, observed, now_s, policy)
     return _run_with(splits, foretell(draft), draft.network)
 
 
@@ -217,7 +219,7 @@ def _try(
     splits: _Splits = (),
 ) -> Verdict:
     before = Situation(Network(present), state, observed, now_s, policy)
-    draft = _under_way(state, observed, now_s, policy)
+    draft = _under_way(present.machines, state, observed, now_s, policy)
     verdict = _move_misfits(draft, builds)
     if verdict.reasons:
         return verdict
@@ -326,7 +328,9 @@ def _routes_without(away: frozenset[str], situation: Situation, deployment: str)
     return job.run(situation.network, charges_of(state))
 
 
-def _under_way(state: State, observed: Observed, now_s: float, policy: Policy) -> Situation:
+def _under_way(
+    machines: Mapping[str, str], state: State, observed: Observed, now_s: float, policy: Policy
+) -> Situation:
     """Return a draft in which the planner has the new fabric in hand, and the added nodes are up."""
     topology = state.topology
     if topology is None:
@@ -337,7 +341,7 @@ def _under_way(state: State, observed: Observed, now_s: float, policy: Policy) -
         restarts.follow_hard_cases(draft)
     if topology.change and not topology.is_under_way:
         changes.start_moving(draft, topology.change)
-    return replace(draft, network=Network(changes.topology_of(draft).planned()))
+    return replace(draft, network=Network(changes.topology_of(draft).planned(machines)))
 
 
 def _move_misfits(draft: Situation, builds: Mapping[str, Build]) -> Verdict:

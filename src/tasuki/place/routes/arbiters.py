@@ -1,0 +1,141 @@
+"""Chooses the arbiter of a segment's registers, and the witness's route through it.
+
+Two routes join the holders: the direct one of the writes, and the witness's, which goes by the arbiter. A
+register goes on while the direct route is whole, or while either holder has its half of the witness's route.
+No choice made here can give a register two histories. A poor one lets a single failure stop it.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from tasuki.fabric import Fabric, RiskGroup
+from tasuki.place.model import Witness
+from tasuki.place.network import FAR
+from tasuki.place.routes.paths import Obstacles, Path, Pathfinder
+
+_SLACK_HOPS = 2
+_NEW_ARBITER_HOPS = 0.5
+
+
+class Exposure(NamedTuple):
+    """The single failures that would trouble a register.
+
+    Those that `stop` it leave no holder that can go on. Those that `divide` it break both routes between
+    living holders, so that one goes on alone, and packets that reach the other wait for a leader.
+    """
+
+    stop: tuple[RiskGroup, ...]
+    divide: tuple[RiskGroup, ...]
+
+    def badness(self, standby: str) -> tuple[int, ...]:
+        """Orders exposures. Where one holder's failure must stop the register, it should be the owner's."""
+        switches = sum(group.kind == "switch" for group in self.stop)
+        with_standby = sum(standby in group.nodes for group in self.stop)
+        return switches, len(self.stop), with_standby, len(self.divide)
+
+
+def exposure(fabric: Fabric, writes: Path, witness: Witness) -> Exposure:
+    """Tries each failure that breaks the route of the writes."""
+    stop, divide = [], []
+    for group in fabric.risk_groups_of(writes):
+        whole_halves = sum(group.nodes.isdisjoint(half) for half in witness.halves)
+        if not whole_halves:
+            stop.append(group)
+        elif whole_halves == 1 and group.nodes.isdisjoint((writes[0], writes[-1])):
+            divide.append(group)
+    return Exposure(tuple(stop), tuple(divide))
+
+
+def find_witness(
+    finder: Pathfinder, writes: Path, racks: Collection[str], known: Witness | None
+) -> Witness | None:
+    """Finds the witness's route that the fewest single failures break together with that of the `writes`.
+
+    A `known` route is kept while it has no flaw. One of the `racks` is the arbiter only if no third switch is
+    in reach. There is none only if no rack is in reach either.
+    """
+    fabric = finder.view.network.fabric
+    for witness in _cheap_guesses(finder, writes, known):
+        if not any(exposure(fabric, writes, witness)):
+            return witness
+    return _by_a_switch(finder, writes) or _by_a_rack(finder, writes, racks)
+
+
+def _cheap_guesses(finder: Pathfinder, writes: Path, known: Witness | None) -> Iterator[Witness]:
+    """Yields the known route, and then a short one that is apart from the writes, with each arbiter on it."""
+    fabric, ends = finder.view.network.fabric, (writes[0], writes[-1])
+    is_of_use = known and (known.path[0], known.path[-1]) == ends and known.arbiter in fabric.switches
+    if known and is_of_use and finder.is_intact(known.path):
+        finder.footprint.update(known.path)
+        yield known
+    crossed = (group.nodes for group in fabric.risk_groups_of(writes) if group.nodes.isdisjoint(ends))
+    obstacles = Obstacles.of_links(writes, frozenset[str]().union(*crossed))
+    path = finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS) or ()
+    for index in sorted(range(1, len(path) - 1), key=lambda index: abs(2 * index + 1 - len(path))):
+        yield Witness(path, index)
+
+
+class _Bans(NamedTuple):
+    """The nodes that each holder's half must keep off. The arbiter is on both halves."""
+
+    owners_half: frozenset[str] = frozenset()
+    standbys_half: frozenset[str] = frozenset()
+
+    def plus(self, other: "_Bans") -> "_Bans":
+        return _Bans(self.owners_half | other.owners_half, self.standbys_half | other.standbys_half)
+
+
+def _wishes(fabric: Fabric, writes: Path) -> list[_Bans]:
+    """Lists what would make each failure harmless, in the order of `Exposure.badness`."""
+    owner, standby = writes[0], writes[-1]
+    against_stops, against_divisions = list[_Bans](), list[_Bans]()
+    for group in sorted(
+        fabric.risk_groups_of(writes), key=lambda group: (group.kind != "switch", standby not in group.nodes)
+    ):
+        if owner not in group.nodes:
+            against_stops.append(_Bans(owners_half=group.nodes))
+        if standby not in group.nodes:
+            wishes = against_stops if owner in group.nodes else against_divisions
+            wishes.append(_Bans(standbys_half=group.nodes))
+    return against_stops + against_divisions
+
+
+def _by_a_switch(finder: Pathfinder, writes: Path) -> Witness | None:
+    """Grants each wish in turn that still leaves some switch in reach of both holders."""
+    ends, bans = (writes[0], writes[-1]), _Bans()
+    if (arbiter := _nearest_arbiter(finder, ends, bans)) is None:
+        return None
+    for wish in _wishes(finder.view.network.fabric, writes):
+        if other := _nearest_arbiter(finder, ends, bans.plus(wish)):
+            arbiter, bans = other, bans.plus(wish)
+    halves = []
+    for holder, banned in zip(ends, bans, strict=True):
+        choices = Obstacles.of_links(writes, banned), Obstacles(banned)
+        halves.append(next(filter(None, (finder.find(holder, arbiter, each) for each in choices))))
+    return Witness.joining(*halves)
+
+
+def _nearest_arbiter(finder: Pathfinder, holders: Sequence[str], bans: _Bans) -> str | None:
+    network = finder.view.network
+    hops = _NEW_ARBITER_HOPS * ~network.mask(finder.footprint)
+    for holder, banned in zip(holders, bans, strict=True):
+        hops += np.asarray(finder.view.distances(holder, banned))
+    hops[[network.index[holder] for holder in holders]] = FAR
+    return network.switches[int(hops.argmin())] if hops.min() < FAR else None
+
+
+def _by_a_rack(finder: Pathfinder, writes: Path, racks: Collection[str]) -> Witness | None:
+    """The two holders are the only switches. A rack of both is best, and then one of the owner's."""
+    owner, standby = writes[0], writes[-1]
+    routes: Mapping[tuple[bool, bool], tuple[Path, Path]] = {
+        (True, True): ((owner,), (standby,)),
+        (True, False): ((owner,), (standby, owner)),
+        (False, True): ((owner, standby), (standby,)),
+    }
+    for uplinks, (from_owner, from_standby) in routes.items():
+        for rack in racks:
+            if (owner in finder.view.beside(rack), standby in finder.view.beside(rack)) == uplinks:
+                return Witness.joining((*from_owner, rack), (*from_standby, rack))
+    return None
