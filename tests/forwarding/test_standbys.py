@@ -5,10 +5,10 @@ from collections import deque
 from itertools import product
 
 import pytest
+from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
 
 from tasuki.forwarding import Deliver, Export, Forward, Ingress, Phase, Run
 from tasuki.forwarding.machine.closing import WAKING_TICKS
-from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
 from tasuki.forwarding.messages import Claim, Writes
 from tasuki.forwarding.packets import EXCESS, record
 from tests.forwarding.test_machine import Scene

@@ -125,7 +125,7 @@ class Process:
         self.stirred = False
         machine = self.machine
         content = self.revision, bool(self.loading), machine.progress(), machine.counts(), machine.probed()
-        content += machine.strays(), machine.former_users()
+        content += machine.strays(), machine.former_users(), machine.holdings()
         if content == self._last_report and not even_if_unchanged:
             return None
         self._last_report, self._sequence = content, self._sequence + 1
@@ -140,6 +140,7 @@ class Process:
             probed=content[4],
             strays=content[5],
             former_users=content[6],
+            registers=content[7],
             once_admitted=self.machine.once_admitted(),
         )
 

@@ -6,7 +6,7 @@ import random
 from tasuki.fabric import Fabric
 from tasuki.forwarding.machine import Batch
 from tasuki.forwarding.messages import Writes
-from tests.simulator.nodes import FENCE_S, Process, Wiring
+from tests.simulator.nodes import Process, Wiring
 from tests.simulator.promises import Promises
 
 BYTES_PER_TURN = (150, 400, 400, 5000)
@@ -45,13 +45,9 @@ class TimedWiring(Wiring):
         super().turn(now_s, tick=tick)
 
     def _wake(self, process: Process, paused_s: float) -> None:
-        """A node finds that it stood still once a timer of its own is half a fence time late."""
+        """A node that wakes does nothing special. Its sessions have ended, or they have not."""
         for neighbour in process.silent_since_s:
             process.silent_since_s[neighbour] += paused_s  # Silence counts only while its judge runs.
-        has_a_timer = process.machine.needs_tick or process.machine.awaited
-        if has_a_timer and paused_s > FENCE_S * self.rng.uniform(0.5, 1):
-            process.machine.note_standstill()
-            process.stirred = True
 
     def _take(self, process: Process, neighbour: str) -> list:
         credit_bytes = self._credit_of(process.name, neighbour)

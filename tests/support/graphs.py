@@ -11,6 +11,7 @@ from itertools import combinations
 from tasuki.fabric import Demand, Endpoint, Fabric, Link, Port, Switch
 from tasuki.forwarding import (
     TO_STANDBY,
+    Arbiter,
     Binding,
     Deliver,
     Entry,
@@ -20,10 +21,12 @@ from tasuki.forwarding import (
     Import,
     Ingress,
     NodeRoutes,
+    Purpose,
     Register,
     Run,
 )
 from tasuki.forwarding.entries import ordered_groups
+from tasuki.forwarding.terms import ReplicaSet
 from tasuki.workload import RMT
 
 VNI = 7001
@@ -47,6 +50,7 @@ class Graph:
         self._ports = (Port(1, "west", VNI, deliver_to), Port(2, "east", VNI + 1, deliver_to))
         self._demand = (Demand(1, 2, demand_pps, TENANT_MTU_BYTES),)
         self._growth_bytes = growth_bytes
+        self.earlier_holders = ()
         self._entries = defaultdict(list)
         self._sources = defaultdict(list)
 
@@ -56,11 +60,13 @@ class Graph:
         self._entries[node].append((action, groups or {}, watched))
         return Hop(node, len(self._entries[node]) - 1)
 
-    def stream(self, path, export, registers):
-        hop = self.add(path[-1], Import(registers, export.hand_over, export.relays), watched=True)
+    def stream(self, path, purpose, *, arbiter=None):
+        registers = self._binding.registers
+        hop = self.add(path[-1], Import(registers, purpose), watched=True)
         for node in reversed(path[1:-1]):
-            hop = self.add(node, Forward(), {0: (hop,)}, watched=True)
-        self.add(path[0], export, {0: (hop,)}, watched=True)
+            action = Arbiter(tuple(each.id for each in registers)) if node == arbiter else Forward()
+            hop = self.add(node, action, {0: (hop,)}, watched=True)
+        self.add(path[0], Export(registers, purpose), {0: (hop,)}, watched=True)
 
     def routes(self):
         return {node: self._routes_of(node) for node in self._entries}
@@ -85,6 +91,7 @@ class Graph:
             bindings,
             ports,
             TENANT_MTU_BYTES,
+            earlier_holders={each.id: self.earlier_holders for each in self._binding.registers},
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
             ordered_groups=ordered[node],
@@ -111,8 +118,11 @@ def stateless(generation, *, shares=(1.0,), **options):
     return graph.routes()
 
 
-def stateful(generation, owner, *, earlier="", between="", **options):
-    """The owner is b or d, and the other is its standby. `earlier` holders hand over to the owner."""
+def stateful(generation, owner, *, after=None, between="", **options):
+    """The owner is b or d, and the other is its standby. Their arbiter is c.
+
+    It follows the replica sets `after`, by default those of b and d in every earlier generation.
+    """
     graph, standby = Graph(generation, registers=(COUNT,), **options), "d" if owner == "b" else "b"
     deliver = graph.add("east", Deliver(2))
     spare = graph.add(standby, Run(0, 1, standby=True), {2: (deliver,)})
@@ -120,9 +130,8 @@ def stateful(generation, owner, *, earlier="", between="", **options):
     detour = graph.add("c", Forward(), {0: (run, spare)})
     first = graph.add("a", Forward(), {0: (run, detour, spare)})
     graph.add("west", Ingress(1, (1.0,)), {0: (first, detour)})
-    relays = (None, None) if "c" in between else (len(between), 1)
-    graph.stream([owner, *between, standby], Export((COUNT,), relays=relays[0]), (COUNT,))
-    graph.stream([owner, "c", standby], Export((), witness_of=(COUNT,), relays=relays[1]), (COUNT,))
-    for holder in earlier:
-        graph.stream([holder, "a", owner], Export((COUNT,), hand_over=True), (COUNT,))
+    graph.stream([owner, *between, standby], Purpose.WRITES)
+    graph.stream([owner, "c", standby], Purpose.WITNESS, arbiter="c")
+    earlier = (ReplicaSet(("b", "d"), number) for number in range(1, generation))
+    graph.earlier_holders = tuple(earlier if after is None else after)
     return graph.routes()

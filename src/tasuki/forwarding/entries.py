@@ -1,5 +1,6 @@
 """Route entries: the vertices of the acyclic graph that a generation's packets follow."""
 
+import enum
 from collections import defaultdict
 from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -7,7 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 TO_STANDBY = 0xFFFF
-"""The next-hop group by which an owner's `Run` passes packets on, unrun, once its standby has taken over."""
+"""The next-hop group by which an owner's `Run` passes packets on, unrun, while its standby runs them."""
 UNRUN = 0xFFFE
 """The group at which a `Run` buffers its packets if it lacks its cells, and an `Ingress` its backlog."""
 
@@ -52,7 +53,7 @@ class Ingress(_Action, frozen=True):
 
 
 class Forward(_Action, frozen=True):
-    """Passes packets, or register writes, along group 0."""
+    """Passes packets, or a stream's messages, along group 0."""
 
 
 class Run(_Action, frozen=True):
@@ -86,39 +87,38 @@ class Resume(_Action, frozen=True):
     group: int
 
 
+class Purpose(enum.IntEnum):
+    """What a stream is for. A stream is a route that carries cells, and messages about them both ways."""
+
+    WRITES = 0
+    """From a segment's owner to its standby."""
+    WITNESS = 1
+    """A second route between the two, by way of their arbiter. It carries cells if the first has broken."""
+    HAND_OVER = 2
+    """From a holder of an earlier generation to one of this."""
+
+
 class Export(_Action, frozen=True):
-    """Streams this node's cells of some registers along group 0, until nothing here can change them.
-
-    A hand-over waits only for earlier generations. With no registers it is a witness: it closes
-    with the registers named in `witness_of`, and sends their cells only if their own route has broken.
-
-    On two routes to a standby, `relays` is how many of the switches between the ends the owner must reach,
-    to go on once both have broken. Without it, owner and standby may both run. So they may if each reaches
-    exactly as many as are before a switch that the routes have `shared`, since that alone may have died.
-    See `machine/standbys.py`.
-    """
+    """Starts a stream, along group 0. It closes once the holders need that stream no more."""
 
     registers: tuple[Register, ...]
-    hand_over: bool = False
-    witness_of: tuple[Register, ...] = ()
-    relays: int | None = None
-    shared: tuple[int, ...] = ()
+    purpose: Purpose = Purpose.WRITES
 
 
 class Import(_Action, frozen=True):
-    """Applies a stream of cells. Until it closes, these registers may not be used here.
-
-    If a hand-over closes with some of its stream missing, they may not be used in its generation at all.
-    `relays` and `shared` are as in an `Export`, but for the standby, and counted from this end.
-    """
+    """Ends a stream. A standby that has no `Run` only keeps the cells."""
 
     registers: tuple[Register, ...]
-    hand_over: bool = False
-    relays: int | None = None
-    shared: tuple[int, ...] = ()
+    purpose: Purpose = Purpose.WRITES
 
 
-Action = Ingress | Forward | Run | Deliver | Resume | Export | Import
+class Arbiter(_Action, frozen=True):
+    """Passes a witness's messages on, and decides which holder of these registers may go on alone."""
+
+    registers: tuple[str, ...]
+
+
+Action = Ingress | Forward | Run | Deliver | Resume | Export | Import | Arbiter
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
@@ -127,7 +127,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     A group whose hops are all dead buffers its packets. It drops them as `no_path` if it leads to an invited
     endpoint that has yet to join, or if it has no hops and is not among `NodeRoutes.waits`. A port with no
     group drops them as `no_such_port`. `sources` names each neighbour once for each of its entries that can
-    send here. `watched` marks the routes of register writes, whose links are probed even when idle.
+    send here. `watched` marks the entries of streams, whose links are probed even when idle.
     """
 
     action: Action

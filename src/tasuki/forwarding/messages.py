@@ -1,12 +1,12 @@
 """What neighbours tell each other, in order with their packets. `entry` is an index on the receiver."""
 
 import math
+from collections.abc import Mapping
 
 import msgspec
 
 from tasuki.forwarding.node import NodeRoutes
-
-Stamp = tuple[int, int]
+from tasuki.forwarding.terms import Stamp, Standing, Vote
 
 Order = tuple[str, float]
 """A controller's write of a register: its name, and the time of day at the leader that ordered it."""
@@ -55,13 +55,6 @@ class Rebind(_Message, frozen=True):
     net_sent: int
 
 
-class Claim(_Message, frozen=True):
-    """A segment's standby has been sent packets. In this generation its owner must run it no more."""
-
-    generation: int
-    segment: int
-
-
 class Refuse(_Message, frozen=True):
     """This entry of the *sender's* has no way on, or has one again. It still takes what is on its way.
 
@@ -98,36 +91,16 @@ class Commit(_Message, frozen=True):
 
 
 class Close(_Message, frozen=True):
-    """Nothing more follows on one edge. On a route of register writes, `whole` says that none is missing."""
+    """Nothing more follows on one edge."""
 
     generation: int
     entry: int
-    whole: bool = False
 
 
 class Confirm(_Message, frozen=True):
     """Every edge of this generation from the receiver to the sender has closed."""
 
     generation: int
-
-
-class Writes(_Message, frozen=True):
-    """Absolute values of some cells. With `replace`, all the others are zero.
-
-    Like a packet, it names its entry by tag, so that a node on the way need only swap that. `orders` are
-    the recent ones that are in these cells. An owner that begins sends none, but the stamp that it has had
-    them `since`. A standby with that stamp has them already.
-    """
-
-    tag: int
-    generation: int
-    register: str
-    stamp: Stamp
-    cells: bytes
-    replace: bool
-    orders: tuple[Order, ...] = ()
-    since: Stamp | None = None
-    marks: bytes = b""
 
 
 class Ping(_Message, frozen=True):
@@ -138,53 +111,107 @@ class Pong(_Message, frozen=True):
     """A `Ping` has come on this session."""
 
 
-class Repeat(_Message, frozen=True):
-    """Asks, back along its route, for a hand-over that has broken. Here `entry` is an index on the sender."""
+class _OnAStream(_Message, frozen=True):
+    """Like a packet, it names an entry by tag, so that a relay need only swap that.
 
-    generation: int
-    entry: int
-    attempt: int
-
-
-class Repeated(_Message, frozen=True):
-    """An attempt's cells have been sent ahead of this, and had these stamps, which may be their last."""
-
-    generation: int
-    entry: int
-    attempt: int
-    stamps: tuple[Stamp, ...]
-    is_final: bool = False
-
-
-class Receipt(_Message, frozen=True):
-    """A standby has these stamps. It goes back along a route of writes, as a `Repeat` does.
-
-    `bytes_per_s` is the speed of the slowest link beyond the sender.
+    The tag is the receiver's. If the message `goes_back`, towards the `Export`, it is the sender's.
     """
 
+    tag: int
     generation: int
-    entry: int
-    stamps: tuple[Stamp, ...]
-    bytes_per_s: float = math.inf
-
-
-class Broken(_Message, frozen=True):
-    """A route of register writes has a dead link, beyond so many relays. If it `goes_back` along that route,
-    `entry` is an index on the sender.
-    """
-
-    generation: int
-    entry: int
-    relays: int
     goes_back: bool
 
 
-class Ahead(_Message, frozen=True):
-    """An owner has this stamp, and no route to its standby. That must not stand in without. It is flooded."""
+class Update(msgspec.Struct, frozen=True, array_like=True):
+    """The cells of a register that have changed `since` a stamp, or with None all of them.
 
-    generation: int
+    `orders` are the recent ones that are in these cells, and `marks` the highest that they have met.
+    `recovered_in` is the last generation that began on them although a holder may have had later writes.
+    """
+
     register: str
+    since: Stamp | None
     stamp: Stamp
+    cells: bytes
+    orders: tuple[Order, ...] = ()
+    marks: bytes = b""
+    recovered_in: int = 0
+
+
+class Writes(_OnAStream, frozen=True):
+    """To be applied together."""
+
+    updates: tuple[Update, ...]
+
+
+class Receipt(_OnAStream, frozen=True):
+    """The other holder has cells of this stamp. `bytes_per_s` is the speed of the slowest link so far."""
+
+    stamp: Stamp
+    bytes_per_s: float = math.inf
+
+
+class Offer(msgspec.Struct, frozen=True, array_like=True):
+    """The stamp of a node's copy, and where that node stands in each generation."""
+
+    stamp: Stamp
+    standings: Mapping[int, Standing]
+
+
+class Pair(msgspec.Struct, frozen=True, array_like=True):
+    """What a holder tells the other, and the arbiter.
+
+    It `asks` for the vote of its `round`. If it `was_alone` before this generation, it is to get that even
+    if the other holder is in touch. A standby `wants_to_run` the packets that have come to it, and may once
+    it has the stamp that the owner has `yielded_at`. With `closed_at`, a holder will run no packet again. One
+    that `is_stuck` runs none and sends no receipt.
+    """
+
+    round: int
+    has_base: bool
+    asks: bool
+    was_alone: bool
+    wants_to_run: bool
+    yielded_at: Stamp | None
+    closed_at: Stamp | None
+    is_stuck: bool
+
+
+class Status(_OnAStream, frozen=True):
+    """All that one end of a stream has to say. It replaces the one before, and `is_ping` asks for another.
+
+    `offers` are by register. It `fetches` the cells whole by raising that number, and the last such request
+    that it has `answered` is ahead of this message. It `feeds` its changes along this stream.
+    """
+
+    sender: str
+    offers: Mapping[str, Offer]
+    fetches: int
+    answered: int
+    feeds: bool
+    needs_nothing: bool
+    pair: Pair | None
+    is_ping: bool = False
+
+    def runs(self, register: str) -> bool:
+        return any(standing.is_running for standing in self.offers[register].standings.values())
+
+    def has_settled(self, register: str) -> bool:
+        """Says whether its copy is worth fetching, although it runs no packets on it."""
+        standings = self.offers[register].standings.values()
+        return bool(self.pair and self.pair.has_base) or any(standing.is_over for standing in standings)
+
+
+class Grant(_OnAStream, frozen=True):
+    """The arbiter's answer to a holder that has asked for its vote."""
+
+    vote: Vote
+
+
+class Broken(_OnAStream, frozen=True):
+    """A session on this stream has ended, or could not be opened. Messages may have been lost."""
+
+    is_past_the_arbiter: bool = False
 
 
 class Goodbye(_Message, frozen=True):
@@ -194,23 +221,6 @@ class Goodbye(_Message, frozen=True):
     """
 
 
-GenerationMessage = (
-    Bind
-    | Unbind
-    | Recall
-    | Invite
-    | Rebind
-    | Claim
-    | Refuse
-    | Doubt
-    | DeadEnd
-    | Close
-    | Confirm
-    | Writes
-    | Repeat
-    | Repeated
-    | Receipt
-    | Broken
-    | Ahead
-)
-Message = GenerationMessage | Commit | Ping | Pong
+StreamMessage = Writes | Receipt | Status | Grant | Broken
+EdgeMessage = Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Close | Confirm
+Message = EdgeMessage | StreamMessage | Commit | Ping | Pong

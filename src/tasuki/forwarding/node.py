@@ -7,9 +7,10 @@ from dataclasses import dataclass, field, replace
 from tasuki.fabric import Demand, Layout, Port, StageUse
 from tasuki.forwarding.entries import Entry, Register, Run
 from tasuki.forwarding.pages import Page
+from tasuki.forwarding.terms import Holding, ReplicaSet
 
 TICK_S = 0.05
-"""How often a node sends its registers' changes, and so how far a standby may trail the owner."""
+"""A node sends its registers' changes at least this often."""
 
 SHED_EXCESS = "shed_excess"
 """Those of the packets counted as `over_demand` that never entered."""
@@ -88,6 +89,8 @@ class NodeRoutes:
     """By register. They go to the node page by page, ahead of the rest. One that it has is left as it is."""
     obsolete_registers: frozenset[str] = frozenset()
     """Those of them that have no holder. What the node still has of these gives way."""
+    earlier_holders: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
+    """By register that this node is to hold, the generations that must be concluded before it may be used."""
     demand: tuple[Demand, ...] = ()
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()
@@ -135,7 +138,7 @@ class NodeConfig:
     has `senders`. `invited` has, by generation, the endpoints that get it from their switches instead.
     Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found,
     and a negative one only finds them.
-    The cells of `kept_registers` stay even if no route names them.
+    The cells of `kept_registers`, and the votes on them, stay even if no route names them.
     """
 
     boot: str
@@ -172,9 +175,9 @@ class Progress:
     `restored` has those whose link carries the generation again, with the packets that it lost both ways.
 
     `balance` is the packets that entered or were copied here, less those delivered or dropped here.
-    `took_over` names registers that a standby here has used, `confirmed` those of which this holder has a
-    whole copy, and `lacking` those that it cannot run for want of one. `ahead` has the latest stamp that an
-    owner is known here to have had when its routes broke. Its standby is `behind` while it lacks that.
+    `took_over` names registers that a standby runs here, `confirmed` those of which this holder has cells of
+    this generation, and `lacking` those that it cannot run. Those that are `recovered` may have lost writes
+    with a holder that was written off. A new holder `is_catching_up` while their cells are on their way.
 
     `admitted` is the packets that went from each endpoint to its switches, and from each copier to its
     neighbours. Both ends count them, so that the number outlives either. An invited endpoint is listed there
@@ -192,8 +195,8 @@ class Progress:
     severed: Mapping[str, int] = field(default_factory=dict)
     restored: Mapping[str, int] = field(default_factory=dict)
     confirmed: frozenset[str] = frozenset()
-    ahead: Mapping[str, tuple[int, int]] = field(default_factory=dict)
-    behind: frozenset[str] = frozenset()
+    recovered: frozenset[str] = frozenset()
+    is_catching_up: bool = False
 
     @property
     def down(self) -> frozenset[str]:
@@ -237,6 +240,8 @@ class NodeReport:
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
     former_users: Mapping[int, str] = field(default_factory=dict)
     """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
+    registers: Mapping[str, Holding] = field(default_factory=dict)
+    """Each that the node has cells of or votes for, also where it only keeps those."""
     still_idle: tuple[str, ...] = ()
     """On its way to the leader: the segments whose `idle_counters` are as in the stream's last report."""
 

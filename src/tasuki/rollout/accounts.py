@@ -264,32 +264,12 @@ def _may_use_unclosed_routes(situation: Situation, rack: str, deployment: Deploy
 
 
 def book_lost_writes(situation: Situation, generation: Generation) -> None:
-    """Book what the holders have seen, at once: they may be reprogrammed before the generation closes."""
+    """Book the holders' recoveries at once: they may be reprogrammed before the generation closes."""
     doubtful: set[str] = set()
-    faultless = situation.observed.faultless_on(generation.number)
-    for holders in generation.routing.holders.values():
-        for node in holders:
-            if node not in faultless and (progress := situation.progress(node, generation)):
-                doubtful |= progress.took_over
+    for node in {node for holders in generation.routing.holders.values() for node in holders}:
+        if progress := situation.progress(node, generation):
+            doubtful |= progress.recovered
     book_lost_registers(situation, generation, doubtful)
-
-
-def book_unheard_standbys(situation: Situation, closed: Generation) -> None:
-    """Book the registers of standbys that are out of reach, and so cannot say whether they took over.
-
-    One can have done so only if the owner was cut off.
-    """
-    finished, cut_off = set(), set[str]()
-    for node in closed.routing.entries:
-        if progress := situation.progress(node, closed):
-            cut_off |= progress.cut
-            if progress.phase is Phase.CLOSED:
-                finished.add(node)
-    doubtful = set()
-    for register, (owner, *standbys) in closed.routing.holders.items():
-        if owner in cut_off and not finished.issuperset(standbys):
-            doubtful.add(register)
-    book_lost_registers(situation, closed, doubtful)
 
 
 def book_lost_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:

@@ -380,7 +380,7 @@ class _Outlook:
         for segment in release.chain.segments:
             for register in (each.id for each in segment.registers if each.id not in routing.holders):
                 current = situation.state.current(owner_of(segment.id))
-                self._keepers += custody.awaited(situation, current, register)
+                self._keepers += custody.needed(situation, current, register)
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)

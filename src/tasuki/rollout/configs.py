@@ -71,6 +71,8 @@ def _stays_on(state: State, release: Release, generation: Generation, switch: st
     One that was cut off along with an endpoint has gone on taking its packets, which must yet be picked up.
     So it keeps even a closed generation, unless that would take a bank that nothing has reserved.
     """
+    if switch in generation.fenced:
+        return False
     if generation.stage is not Stage.CLOSED:
         return True
     if switch not in generation.unheard:
@@ -106,7 +108,7 @@ def changed_nodes(before: State, after: State) -> set[str]:
             changed.add(name)
     for number in before.generations.keys() | after.generations.keys():
         was, now = before.generations.get(number), after.generations.get(number)
-        if was and now and was.stage is now.stage:
+        if was and now and (was.stage, was.fenced) == (now.stage, now.fenced):
             continue
         affected = [was, now]
         if now and now.stage is Stage.COMMITTED:
@@ -192,6 +194,11 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         ports=tuple(ports.values()),
         tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
         waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
+        earlier_holders={
+            register: kept
+            for register, kept in generation.keepers.items()
+            if node in generation.routing.holders.get(register, ())
+        },
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
         copiers=generation.routing.copiers,

@@ -1,141 +1,164 @@
 """Who has each register's cells, who must keep them, and when they are lost.
 
-**A holder drops its cells only once newer holders have confirmed a whole copy**, or no version that can serve
-has the register. That holds because of three rules.
+The nodes keep a register's history whole by themselves: see `forwarding/terms.py`. The leader's part is to
+tell each generation of all earlier ones that may have the latest writes. Those are its `keepers`.
 
-1. At a commit, all who may have a register's cells become the new generation's `keepers`. A keeper holds on
-   to them whatever its routes are, and is neither reprogrammed nor called drained.
-2. They are released when the generation's owner and standby both report that they have the cells. A node
-   whose hand-over broke says so instead, runs nothing, and gets another from the keepers. If the owner has
-   no standby, the store takes that one's place, and the keepers wait until it has the cells. So they do for a
-   register that is still declared and no longer used, which has no holder at all.
-3. A generation is committed only if its owner gets the cells of each `needed` replica set, or it has no owner
-   for the register at all. Its flows then wait, as for any silent switch.
+1. A keeper holds on to its cells, and an arbiter to its vote, whatever their routes are. Neither is
+   reprogrammed or called drained.
+2. They are let go when both new holders have cells of their own generation. If the owner has no standby, the
+   store takes that one's place. So it does for a register that is still declared and no longer used.
+3. A holder is *written off* only if it is known to have lost its memory, or the operator has given it up.
+   Silence is not death. That is the one decision here on which a right answer depends.
 
-Only a switch that is known to have lost its memory is not waited for. Silence is not death.
+The rest only foresees what the nodes will find. A generation gets an owner if that is expected to conclude
+all earlier ones. Otherwise its flows wait, as for any silent switch.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
+from itertools import chain
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import, Page, Phase, Run
+from tasuki.forwarding import Export, Import, Page, Phase, Purpose
+from tasuki.forwarding.terms import Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
 from tasuki.rollout.accounts import book_lost_registers
 from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Generation, Release, ReplicaSet, Stage, State
+from tasuki.rollout.state import Generation, Release, Stage, State
 
 Hosts = tuple[tuple[str, ...], ...]
+Keepers = Mapping[str, tuple[ReplicaSet, ...]]
 
 # Who has the cells
 
 
-def replica_sets(situation: Situation, generation: Generation, register: str) -> list[ReplicaSet]:
-    """List those who have had a register's cells since they were last confirmed, the newest first.
-
-    Even a stale report will do, since a node never takes back that it has confirmed or taken over. A standby
-    that is behind counts only once its owner has lost the cells.
-    """
-    earlier = list(_kept_sets(situation, generation, register))
-    holders, number = generation.routing.holders.get(register), generation.number
-    if not holders:
-        return earlier
-    owner, standbys = holders[0], holders[1:]
-    reports = {node: progress for node in holders if (progress := situation.progress(node, generation))}
-    confirmed = {node for node, progress in reports.items() if register in progress.confirmed}
-    took_over = tuple(node for node, progress in reports.items() if register in progress.took_over)
-    is_behind = any(_is_behind(situation, generation, standby, register) for standby in standbys)
-
-    if register not in generation.keepers or not confirmed.isdisjoint(standbys):
-        sets = ((owner,), standbys) if is_behind else (holders,)
-        own = [ReplicaSet(switches, number, is_whole=True) for switches in sets]
-    elif earlier and earlier[0].switches == holders and not is_behind:
-        own, earlier = [replace(earlier[0], is_whole=earlier[0].is_whole or owner in confirmed)], earlier[1:]
-    else:
-        own = [ReplicaSet((owner,), number, is_whole=owner in confirmed)]
-        if standbys and _has_lost_them(situation, owner, own[0]):
-            own.append(ReplicaSet(standbys, number, is_whole=False))
-    if took_over:
-        own.insert(0, ReplicaSet(took_over, number, is_whole=True))
-    return [*own, *earlier]
+def replica_sets(situation: Situation, generation: Generation | None, register: str) -> list[ReplicaSet]:
+    """List those who have held a register since it was last confirmed, the newest first, as they are now."""
+    return [_as_it_is_now(situation, register, each) for each in _as_stored(generation, register)]
 
 
-def _kept_sets(situation: Situation, generation: Generation, register: str) -> Iterator[ReplicaSet]:
-    """Yield a register's keepers, with a standby apart from its owner if it has fallen behind since.
-
-    An owner that has not heard of the commit goes on in its older generation.
-    """
-    for replicas in generation.keepers.get(register, ()):
-        owner, standbys = replicas.switches[:1], replicas.switches[1:]
-        is_behind = False
-        for older in situation.state.generations_of(generation.deployment):
-            is_meanwhile = replicas.generation <= older.number < generation.number
-            if is_meanwhile and older.routing.holders.get(register) == replicas.switches:
-                is_behind |= any(_is_behind(situation, older, standby, register) for standby in standbys)
-        if is_behind:
-            yield from (replace(replicas, switches=owner), replace(replicas, switches=standbys))
-        else:
-            yield replicas
+def _as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
+    if generation and (holders := generation.routing.holders.get(register)):
+        yield ReplicaSet(holders, generation.number, generation.routing.arbiters.get(register))
+    yield from generation.keepers.get(register, ()) if generation else ()
 
 
-def _is_behind(situation: Situation, generation: Generation, standby: str, register: str) -> bool:
-    """Say whether an owner has gone on without its standby, which is not known to have caught up since."""
-    own = situation.progress(standby, generation)
-    if own and register in own.behind:
+def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> ReplicaSet:
+    """Write off the holders that are lost, and replace an arbiter that can vote no more by its vote."""
+    number, arbiter = replicas.generation, replicas.arbiter
+    survivors = tuple(each for each in replicas.switches if not _is_lost(situation, each, register, number))
+    if survivors != replicas.switches:
+        replicas = replace(replicas, switches=survivors, is_short=True)
+    if arbiter and (vote := _holding(situation, arbiter, register).votes.get(number)) and vote.is_final:
+        return replace(replicas, arbiter=None, vote=vote)
+    if arbiter and _is_lost(situation, arbiter, register, number):
+        return replace(replicas, arbiter=None)
+    return replicas
+
+
+def _holding(situation: Situation, node: str, register: str) -> Holding:
+    report = situation.observed.reports.get(node)
+    return report.registers.get(register, Holding()) if report else Holding()
+
+
+def _is_lost(situation: Situation, node: str, register: str, generation: int) -> bool:
+    """Say whether a node has died, restarted or been reprogrammed since a generation, or is given up."""
+    if node in situation.observed.dead or situation.state.node(node).pipeline.number > generation:
         return True
-    heard_of = own.ahead.get(register, (0, 0)) if own else (0, 0)
-    for node in generation.routing.entries if generation.number in situation.observed.troubled else ():
-        progress = situation.progress(node, generation)
-        if progress and progress.ahead.get(register, heard_of) > heard_of:
-            return True
-    return False
+    report, holding = situation.observed.reports.get(node), _holding(situation, node, register)
+    if report and report.revision >= generation and generation not in (*holding.standings, *holding.votes):
+        return True
+    return _is_given_up(situation, node)
+
+
+def _is_given_up(situation: Situation, node: str) -> bool:
+    silent_s = situation.now_s - situation.observed.down.get(node, situation.now_s)
+    return silent_s >= situation.policy.give_up_a_holder_after_s and node in situation.state.may_drop()
+
+
+def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dict[str, Standing]:
+    """Return each holder's last word, the one that runs the packets first."""
+    found = {
+        switch: _holding(situation, switch, register).standings.get(replicas.generation, Standing())
+        for switch in replicas.switches
+    }
+    return dict(sorted(found.items(), key=lambda each: not each[1].is_running))
+
+
+def _expected_to_conclude(situation: Situation, register: str, replicas: ReplicaSet) -> tuple[str, ...]:
+    """List the holders that can each conclude a generation without the other, if nothing more fails."""
+    standings, vote = _standings(situation, register, replicas), replicas.vote
+    if replicas.arbiter and situation.up(replicas.arbiter):
+        vote = _holding(situation, replicas.arbiter, register).votes.get(replicas.generation, Vote())
+    last_round = max((standing.round for standing in standings.values()), default=0)
+    return tuple(
+        switch
+        for switch, standing in standings.items()
+        if standing.round == last_round and (standing.is_decisive or (vote and vote.spares(switch, standing)))
+    )
+
+
+def _latest(
+    situation: Situation, generation: Generation | None, register: str
+) -> Iterator[tuple[ReplicaSet, list[tuple[str, ...]]]]:
+    """Yield the replica sets that may have the latest writes, each with the switches that are `needed`.
+
+    Cells of a set's own generation have all that the earlier sets had.
+    """
+    for replicas in replica_sets(situation, generation, register):
+        either = _expected_to_conclude(situation, register, replicas)
+        both: list[tuple[str, ...]] = [(each,) for each in _standings(situation, register, replicas)]
+        begun = tuple(
+            switch
+            for switch in either or replicas.switches
+            if _holding(situation, switch, register).cells_of >= replicas.generation
+        )
+        if begun and (not either or begun == either or any(map(situation.up, begun))):
+            yield replicas, [begun] if either else both
+            return
+        yield replicas, [either] if either else both
 
 
 def needed(situation: Situation, generation: Generation | None, register: str) -> list[tuple[str, ...]]:
-    """List the sets of switches of which one each must pass its cells on, lest writes be lost needlessly."""
-    found = []
-    for replicas in _latest(situation, generation, register):
-        if survivors := _survivors(situation, replicas):
-            found.append(survivors)
-    return found
+    """List the sets of switches of which one each must hand a register over, before it can be used."""
+    return [row for _, rows in _latest(situation, generation, register) for row in rows]
 
 
-def _latest(situation: Situation, generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
-    """Yield the replica sets that may have the latest writes. A whole one makes all before it obsolete."""
-    for replicas in replica_sets(situation, generation, register) if generation else ():
-        yield replicas
-        if replicas.is_whole and _survivors(situation, replicas):
-            return
-
-
-def _survivors(situation: Situation, replicas: ReplicaSet) -> tuple[str, ...]:
-    return tuple(switch for switch in replicas.switches if not _has_lost_them(situation, switch, replicas))
-
-
-def _has_lost_them(situation: Situation, switch: str, replicas: ReplicaSet) -> bool:
-    """Say whether a switch has died, restarted or been reprogrammed since, or has been given up."""
-    if switch in situation.observed.dead:
-        return True
-    pipeline, report = situation.state.node(switch).pipeline.number, situation.observed.reports.get(switch)
-    if not 0 < pipeline < replicas.generation or (report and report.pipeline != pipeline):
-        return True
-    silent_s = situation.now_s - situation.observed.down.get(switch, situation.now_s)
-    return silent_s >= situation.policy.give_up_a_holder_after_s and switch in situation.state.may_drop()
+def with_latest_writes(situation: Situation, generation: Generation, register: str) -> tuple[str, ...]:
+    """List switches that between them are certain to have all writes that are left, once they have closed."""
+    switches: list[str] = []
+    for replicas, rows in _latest(situation, generation, register):
+        standings = _standings(situation, register, replicas)
+        without_the_other = replace(replicas, is_short=True)
+        certain = [
+            switch
+            for switch in filter(situation.up, chain(*rows))
+            if concluded(without_the_other, {switch: standings[switch]}) is Conclusion.WHOLE
+        ]
+        switches += certain[:1] or replicas.switches
+    return tuple(dict.fromkeys(switches))
 
 
 def keepers_of(state: State) -> dict[str, set[str]]:
-    """Return, by switch, the registers whose cells it must keep."""
+    """Return, by switch, the registers whose cells or votes it must keep."""
     kept: dict[str, set[str]] = {}
     for register, replicas in _all_kept(state):
-        for switch in replicas.switches:
+        for switch in _members(replicas):
             kept.setdefault(switch, set()).add(register)
     return kept
 
 
 def is_keeper(situation: Situation, switch: str) -> bool:
-    """Say whether a switch must stay as it is, because it has cells that no newer holder has confirmed."""
-    return any(switch in _survivors(situation, replicas) for _, replicas in _all_kept(situation.state))
+    """Say whether a switch must stay as it is, until newer holders have confirmed some cells."""
+    return any(
+        switch in _members(replicas) and not _is_lost(situation, switch, register, replicas.generation)
+        for register, replicas in _all_kept(situation.state)
+    )
+
+
+def _members(replicas: ReplicaSet) -> tuple[str, ...]:
+    return (*replicas.switches, replicas.arbiter) if replicas.arbiter else replicas.switches
 
 
 def _all_kept(state: State) -> Iterator[tuple[str, ReplicaSet]]:
@@ -148,35 +171,20 @@ def _all_kept(state: State) -> Iterator[tuple[str, ReplicaSet]]:
 # Laying new routes
 
 
-def sources(
-    situation: Situation, current: Generation | None, release: Release
-) -> tuple[dict[str, tuple[str, ...]], frozenset[str]]:
-    """Find the switches in reach that a new owner should get each register from, the likeliest first.
-
-    Also returns the registers of which it is not known that the first has the latest writes.
-    """
-    found, unsettled = {}, set()
-    for register in _registers(release):
-        rows = [tuple(filter(situation.up, each)) for each in needed(situation, current, register)]
-        if current and rows and all(rows):
-            rows += [(each,) for each in _about_to_stand_in(situation, current, register)]
-        found[register] = tuple(dict.fromkeys(switch for row in rows for switch in row))
-        if len({row[:1] for row in rows}) > 1:
-            unsettled.add(register)
-    return found, frozenset(unsettled)
+def sources(situation: Situation, current: Generation | None, release: Release) -> dict[str, tuple[str, ...]]:
+    """Find the switches in reach that are to hand each register over, the present owner first."""
+    return {
+        register: tuple(dict.fromkeys(filter(situation.up, chain(*needed(situation, current, register)))))
+        for register in _registers(release)
+    }
 
 
-def _about_to_stand_in(situation: Situation, current: Generation, register: str) -> list[str]:
-    """List the standbys that may take over before new routes are committed, or before that is reported.
-
-    Packets have turned to them, or could. What they then write must reach the next owner.
-    """
-    owner, *standbys = current.routing.holders.get(register, ("",))
-    if not standbys or current.number not in situation.observed.troubled:
-        return []
-    reports = filter(None, (situation.progress(node, current) for node in current.routing.entries))
-    is_doubted = any(owner in progress.cut or register in progress.lacking for progress in reports)
-    return [each for each in standbys if is_doubted and situation.up(each)]
+def keepers_for(situation: Situation, current: Generation | None, release: Release | None) -> Keepers:
+    """Return the earlier holders of each of a release's registers, for the generation that is to follow."""
+    return {
+        register.id: tuple(each for each in replica_sets(situation, current, register.id) if each.switches)
+        for register in (release.build.registers if release else ())
+    }
 
 
 def usable_hosts(situation: Situation, current: Generation | None, release: Release) -> Hosts:
@@ -187,39 +195,9 @@ def usable_hosts(situation: Situation, current: Generation | None, release: Rele
     rows = []
     for segment, row in zip(release.chain.segments, hosts, strict=True):
         registers = filter(_is_the_tenants, (register.id for register in segment.registers))
-        sets = (each for register in registers for each in awaited(situation, current, register))
+        sets = (each for register in registers for each in needed(situation, current, register))
         rows.append(row if all(any(map(situation.up, each)) for each in sets) else ())
     return tuple(rows)
-
-
-def awaited(situation: Situation, current: Generation | None, register: str) -> list[tuple[str, ...]]:
-    """As `needed`, but a standby that has only just returned does not count yet.
-
-    Switches that fell silent together often return together, and its owner may have later writes.
-    So while a register has no owner, neither does any standby count just after others of them have returned.
-    """
-    returned_s, lately_s = (
-        situation.observed.back_since,
-        situation.now_s - situation.policy.wait_for_an_owner_s,
-    )
-    rows: list[tuple[str, ...]] = []
-    has_owner = current is not None and register in current.routing.holders
-    for first, *standbys in needed(situation, current, register):
-        if not has_owner and _may_be_returning(situation, first):
-            rows.append((first,))
-        else:
-            rows.append((first, *(each for each in standbys if returned_s.get(each, lately_s) <= lately_s)))
-    return rows
-
-
-def _may_be_returning(situation: Situation, switch: str) -> bool:
-    """Say whether a switch is silent, and a node that fell silent with it has only just returned."""
-    observed, policy = situation.observed, situation.policy
-    for node, returned_s in observed.back_since.items() if switch in observed.down else ():
-        apart_s = abs(returned_s - observed.back[node] - observed.down[switch])
-        if apart_s <= policy.silent_together_s and returned_s > situation.now_s - policy.wait_for_an_owner_s:
-            return True
-    return False
 
 
 def left_behind(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
@@ -232,27 +210,14 @@ def left_behind(situation: Situation, current: Generation | None, routing: Routi
     return registers
 
 
-def taken_over_in_vain(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
-    """Return the registers that these routes would take from a silent owner, though no packet can use them.
-
-    The owner may have later writes than its standby. Those are given up only for a flow that can then go on.
-    """
-    registers = set()
-    for register in filter(_is_the_tenants, routing.holders) if not routing.routes else ():
-        is_silent = any(not situation.up(first) for first, *_ in needed(situation, current, register))
-        entries = routing.entries[routing.holders[register][0]]
-        gets_packets = any(isinstance(entry.action, Run) and entry.sources for entry in entries)
-        if is_silent and not gets_packets:
-            registers.add(register)
-    return registers
-
-
-def without_owners(release: Release, hosts: Hosts, registers: Collection[str]) -> Hosts:
-    """Take away the hosts of the segments that have any of these registers."""
-    rows = []
-    for segment, row in zip(release.chain.segments, hosts, strict=True):
-        rows.append(() if any(register.id in registers for register in segment.registers) else row)
-    return tuple(rows)
+def is_outdated(situation: Situation, current: Generation | None, pending: Generation) -> bool:
+    """Say whether a pending generation would do without a holder that is needed, or is back after all."""
+    for register, told in pending.keepers.items():
+        expected = {(each.generation, switch) for each in told for switch in each.switches}
+        for replicas, _ in _latest(situation, current, register):
+            if not all((replicas.generation, switch) in expected for switch in replicas.switches):
+                return True
+    return bool(left_behind(situation, current, pending.routing))
 
 
 def hosts_with_the_cells(
@@ -291,13 +256,12 @@ def _registers(release: Release) -> list[str]:
 
 
 def _passing_on(routing: Routing, register: str) -> set[str]:
-    """Return the owner of a register, and the switches that hand it over to that."""
-    owner = routing.holders[register][0]
-    switches = {owner}
+    """Return a register's holders, and the switches that hand it over to its owner."""
+    owner, switches = routing.holders[register][0], set(routing.holders[register])
     for node, entries in routing.entries.items():
         for entry in entries:
             action = entry.action
-            if not (isinstance(action, Export) and action.hand_over):
+            if not (isinstance(action, Export) and action.purpose is Purpose.HAND_OVER):
                 continue
             if any(each.id == register for each in action.registers):
                 end, last = node, entry
@@ -319,34 +283,31 @@ def pass_on(
 
     The registers are those of the `release` that it runs, or for which it stands in while all is stopped.
     """
-    keepers, lost = {}, set()
-    for register in (each.id for each in release.build.registers) if release else ():
-        arriving = _passing_on(new.routing, register) if register in new.routing.holders else None
-        for replicas in _latest(situation, current, register):
-            first = replicas.switches[0]
-            if _has_lost_them(situation, first, replicas) or (arriving and first not in arriving):
-                lost.add(register)
-        keepers[register] = tuple(_to_keep(situation, current, register, arriving or ()))
+    keepers = keepers_for(situation, current, release)
     if current:
-        book_lost_registers(situation, current, lost | _replaced(situation, current, release))
+        _write_off(situation, current, keepers)
+        book_lost_registers(situation, current, _replaced(situation, current, release))
     if current and current.keepers:
         situation.update_generation(current, keepers={})
-    if keepers:
+    if keepers != new.keepers:
         situation.update_generation(new, keepers=keepers)
 
 
-def with_latest_writes(situation: Situation, generation: Generation, register: str) -> set[str]:
-    """Return the switches, dead or alive, that may each have had writes which no other has."""
-    return {replicas.switches[0] for replicas in _latest(situation, generation, register)}
+def _write_off(situation: Situation, current: Generation, registers: Collection[str]) -> None:
+    """Book the registers of which a generation has no holder left, and fence the holders that are given up.
 
-
-def _to_keep(
-    situation: Situation, current: Generation | None, register: str, arriving: Collection[str]
-) -> Iterator[ReplicaSet]:
-    """Yield what is left of each replica set. One that passes its cells on leads it from now on."""
-    for replicas in replica_sets(situation, current, register) if current else ():
-        if survivors := sorted(_survivors(situation, replicas), key=lambda switch: switch not in arriving):
-            yield replace(replicas, switches=tuple(survivors))
+    If one holder is left, the next owner finds out whether that has all writes, and reports it.
+    """
+    lost, given_up = set(), set[str]()
+    for register in registers:
+        if not all(replicas.switches for replicas, _ in _latest(situation, current, register)):
+            lost.add(register)
+        holders = (switch for each in _as_stored(current, register) for switch in each.switches)
+        given_up.update(switch for switch in holders if _is_given_up(situation, switch))
+    book_lost_registers(situation, current, lost)
+    for generation in situation.state.generations_of(current.deployment) if given_up else ():
+        if news := given_up.intersection(generation.routing.entries) - generation.fenced:
+            situation.update_generation(generation, fenced=generation.fenced | news)
 
 
 def _replaced(situation: Situation, current: Generation, release: Release | None) -> set[str]:
@@ -376,33 +337,45 @@ def release_keepers(situation: Situation, current: Generation) -> None:
     remaining, release = {}, situation.state.release(current.release)
     declared = {each.id for each in release.build.registers} if release else None
     unused = set(_unused(situation.state, current))
-    for register, kept in current.keepers.items():
+    for register, stored in current.keepers.items():
         if declared is not None and register not in declared:
             continue  # An edit that no switch had to hear of has dropped it.
+        kept = tuple(_as_it_is_now(situation, register, each) for each in stored)
+        if kept != stored:
+            _write_off(situation, current, [register])
+        kept = tuple(each for each in kept if each.switches)
         if register in unused:
-            _book_lost_keepers(situation, current, register)
-            is_wanted = bool(needed(situation, current, register))
+            is_wanted = bool(kept)
         else:
             is_confirmed = _is_confirmed(situation, current, register)
-            is_wanted = not is_confirmed or _has_the_only_spare(situation, current, register)
+            is_wanted = not is_confirmed or _has_the_only_spare(current, register, kept)
         if is_wanted:
             remaining[register] = kept
-    if len(remaining) < len(current.keepers):
+    if remaining != current.keepers:
         situation.update_generation(current, keepers=remaining)
 
 
-def _book_lost_keepers(situation: Situation, current: Generation, register: str) -> None:
-    for replicas in _latest(situation, current, register):
-        if _has_lost_them(situation, replicas.switches[0], replicas):
-            book_lost_registers(situation, current, {register})
+def leave_to_the_store(situation: Situation, current: Generation, registers: Collection[str]) -> None:
+    """Let go the keepers of registers that have been stored, and book any recovery that has no owner."""
+    stored, doubtful = current.keepers.keys() & set(registers), set()
+    for register in stored.difference(current.routing.holders):
+        for replicas, _ in _latest(situation, current, register):
+            is_whole = concluded(replicas, _standings(situation, register, replicas)) is Conclusion.WHOLE
+            if replicas.is_short and not is_whole and _is_the_tenants(register):
+                doubtful.add(register)
+    _write_off(situation, current, stored)
+    book_lost_registers(situation, current, doubtful)
+    if stored:
+        keepers = {register: kept for register, kept in current.keepers.items() if register not in stored}
+        situation.update_generation(current, keepers=keepers)
 
 
-def _has_the_only_spare(situation: Situation, current: Generation, register: str) -> bool:
+def _has_the_only_spare(current: Generation, register: str, kept: Collection[ReplicaSet]) -> bool:
     """Say whether a keeper has the only copy that would outlast a crash of a register's owner."""
     if not _lacks_a_standby(current, register):
         return False
     [owner] = current.routing.holders[register]
-    return any(set(_survivors(situation, replicas)) - {owner} for replicas in current.keepers[register])
+    return any(set(replicas.switches) - {owner} for replicas in kept)
 
 
 def _is_confirmed(situation: Situation, generation: Generation, register: str) -> bool:
@@ -442,7 +415,7 @@ def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, 
     if situation.state.pending(current.deployment):
         return found
     for register in sorted(current.keepers.keys() & _unused(situation.state, current)):
-        keepers = tuple(first for first, *_ in needed(situation, current, register))
+        keepers = with_latest_writes(situation, current, register)
         if keepers and all(_has_finished(situation, keeper, current) for keeper in keepers):
             found[register] = keepers
     return found
@@ -473,7 +446,5 @@ def store_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple
         current.deployment
     ):  # It may have been installed without them, to get them from the keepers.
         stored.difference_update(_unused(state, current))
-    keepers = {register: kept for register, kept in current.keepers.items() if register not in stored}
-    if len(keepers) < len(current.keepers):
-        situation.update_generation(current, keepers=keepers)
+    leave_to_the_store(situation, current, stored)
     return state

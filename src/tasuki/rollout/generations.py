@@ -27,7 +27,7 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
             del state.generations[pending.number]
-        elif _is_ready(situation, pending) and pending.number not in situation.observed.lagging:
+        elif _is_ready(situation, pending) and not _is_catching_up(situation, deployment, pending):
             _commit(situation, deployment, pending)
     committed = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.PENDING]
     if not committed:
@@ -55,7 +55,7 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         return True
     if would_abandon_packets(situation, deployment, release):
         return True
-    if custody.left_behind(situation, state.current(deployment.id), pending.routing):
+    if custody.is_outdated(situation, state.current(deployment.id), pending):
         return True
     is_awaiting_code = pending.awaits_machine_code and not _is_ready(situation, pending)
     if is_awaiting_code and is_a_repair(situation, deployment, release):  # A failure has come meanwhile.
@@ -73,6 +73,17 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
 def _is_ready(situation: Situation, pending: Generation) -> bool:
     heard = (situation.progress(node, pending) for node in pending.routing.entries.keys() - pending.invited)
     return all(progress and progress.phase >= Phase.READY for progress in heard)
+
+
+def _is_catching_up(situation: Situation, deployment: Deployment, pending: Generation) -> bool:
+    """Say whether its hosts lack writes to their entries, or cells that they can get while packets flow."""
+    if pending.number in situation.observed.lagging:
+        return True
+    holders = {node for nodes in pending.routing.holders.values() for node in nodes}
+    if not any(each and each.is_catching_up for each in (situation.progress(n, pending) for n in holders)):
+        return False
+    is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
+    return not (is_overdue or is_a_repair(situation, deployment, situation.state.release(pending.release)))
 
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
@@ -267,7 +278,6 @@ def _mark_live(situation: Situation, deployment: Deployment, number: int) -> Non
 def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
-        accounts.book_unheard_standbys(situation, old)
         unseen = losses.unseen_entries(situation, old)
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
         old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)

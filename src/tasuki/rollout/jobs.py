@@ -152,7 +152,6 @@ class RouteJob:
     reserved: Load | None = None
     side_paths: SidePaths | None = None
     is_explicit: bool = False
-    unsettled: frozenset[str] = frozenset()
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -166,7 +165,6 @@ class RouteJob:
                 others,
                 outage=self.outage,
                 holders=self.holders,
-                unsettled=self.unsettled,
                 pickups=self.pickups,
                 with_backups=self.with_backups,
                 without_bypasses=self.without_bypasses,

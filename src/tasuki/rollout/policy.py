@@ -53,10 +53,6 @@ class Policy:
     """The first of those are dropped this long after they were seen, and after they were found to wait so."""
     backlog_unseen_s: float = 2.5
     """Packets that go from one buffer to another may be in no report this long, while their port waits."""
-    wait_for_an_owner_s: float = 1.0
-    """A standby that is back from silence waits this long for its owner, who may have later writes."""
-    silent_together_s: float = 2.0
-    """Nodes that fall silent within this of each other are expected to return together."""
     give_up_a_holder_after_s: float = 60.0
     """A drain that allows drops gives up the registers of a switch that has been silent this long."""
     rebuild_after_s: float = 8.0

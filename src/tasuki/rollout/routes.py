@@ -665,6 +665,7 @@ class Router:
             invited=invited,
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
+            keepers=custody.keepers_for(situation, state.current(deployment.id), release),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
         )
 
@@ -699,9 +700,6 @@ class Router:
             )
             routing = yield from self._route(situation, job)
             routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
-        if unused := custody.taken_over_in_vain(situation, current, routing):
-            job = replace(job, hosts=custody.without_owners(release, job.hosts, unused))
-            routing = yield from self._route_with_cells(situation, release, job)
         return routing
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
@@ -764,15 +762,13 @@ def still_fits(
 def route_job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
     """Silent endpoints are routed as if they were there, so that they need no new routes on their return."""
     outage, current = situation.outage(), situation.state.current(deployment.id)
-    holders, unsettled = custody.sources(situation, current, release)
     return RouteJob(
         deployment=deployment.id,
         chain=release.chain,
         hosts=custody.usable_hosts(situation, current, release),
         primary=release.routes_without(outage.nodes | outage.draining),
         outage=replace(outage, nodes=outage.nodes - situation.silent_endpoints()),
-        holders=holders,
-        unsettled=unsettled,
+        holders=custody.sources(situation, current, release),
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,

@@ -57,8 +57,6 @@ class Observed:
     """Those of them whose process has ended, by the word of its supervisor. They will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
-    back_since: Mapping[str, float] = field(default_factory=dict)
-    """When that ended."""
     gaps: Mapping[str, Gap] = field(default_factory=dict)
     """Each node's latest."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
@@ -131,7 +129,6 @@ class Observer:
         self._down: dict[str, float] = {}
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
-        self._back_since: dict[str, float] = {}
         self._gaps: dict[str, Gap] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless: dict[int, frozenset[str]] = {}
@@ -155,7 +152,6 @@ class Observer:
                 down=dict(self._down),
                 dead=frozenset(self._dead),
                 back=dict(self._back),
-                back_since=dict(self._back_since),
                 gaps=dict(self._gaps),
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
@@ -197,7 +193,7 @@ class Observer:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
             if node in self._down:
-                self._back[node], self._back_since[node] = now_s - self._down.pop(node), now_s
+                self._back[node] = now_s - self._down.pop(node)
         if is_news:
             self._news += 1
             self._mishaps += not goes_well
@@ -270,9 +266,10 @@ def _standing(report: NodeReport) -> object:
     progress = {}
     for number, each in report.generations.items():
         down = each.cut and each.down
-        registers = each.took_over, each.lacking, each.confirmed, each.ahead, each.behind
+        registers = each.took_over, each.lacking, each.confirmed, each.recovered, each.is_catching_up
         progress[number] = each.phase, each.cut, down, registers, each.buffered
-    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress, report.probed
+    device = report.boot, report.pipeline, report.reprogramming, report.rejected
+    return device, progress, report.probed, report.registers
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,7 @@ from functools import cached_property
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Page, Pipeline, Register, Run
+from tasuki.forwarding.terms import ReplicaSet
 from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing, SidePaths
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
@@ -252,18 +253,6 @@ class Wait:
     goal: Run | Deliver
 
 
-@dataclass(frozen=True, slots=True)
-class ReplicaSet:
-    """Switches that got the same cells of a register in some generation. The first has the latest writes.
-
-    If it `is_whole`, they are known to have all that any earlier holder had.
-    """
-
-    switches: tuple[str, ...]
-    generation: int
-    is_whole: bool
-
-
 @dataclass(frozen=True, eq=False)
 class Generation:
     """One release on one set of routes. With no release it has no routes, and ends a deployment.
@@ -301,6 +290,8 @@ class Generation:
     """It is a detour through room that these releases have reserved, and do not use before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
+    fenced: frozenset[str] = frozenset()
+    """The holders of registers that the operator has given up. One that returns is to drop these routes."""
     awaits_machine_code: bool = False
     """It has more demand than bytecode can be trusted to carry, and is no repair."""
 

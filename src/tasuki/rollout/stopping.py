@@ -13,7 +13,6 @@ operator says so, or once every node in reach has been restarted.
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import partial
-from itertools import chain
 
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
 from tasuki.place import TOLERANCE_MBPS
@@ -100,8 +99,7 @@ def _save_one_deployment(now: Callable[[], Situation], empty: Generation) -> Pro
     """Returns whether any register's keepers could be let go."""
     holders = {}
     for register in empty.keepers:
-        survivors = dict.fromkeys(chain(*custody.needed(now(), empty, register)))
-        holders[register] = tuple(filter(now().up, survivors))
+        holders[register] = tuple(filter(now().up, custody.with_latest_writes(now(), empty, register)))
     found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(holders))
     state = yield from commit(lambda situation: _save_cells(situation, empty.number, found))
     after = state.generations.get(empty.number)
@@ -114,17 +112,16 @@ def _save_cells(given: Situation, number: int, found: Mapping[str, CellsRead]) -
     state, empty = situation.state, situation.state.generations.get(number)
     if empty is None or not state.is_stopped or empty is not state.current(empty.deployment):
         return given.state
-    keepers = dict(empty.keepers)
-    for register in keepers.keys() & found.keys():
+    whole = []
+    for register in empty.keepers.keys() & found.keys():
         pages, answered = found[register].pages, found[register].answered
-        has_all = custody.with_latest_writes(situation, empty, register) <= answered
+        has_all = answered.issuperset(custody.with_latest_writes(situation, empty, register))
         is_whole = has_all and not found[register].may_change
         if pages and (is_whole or pages != state.saved_cells.get(register)):
             state.saved_cells[register] = pages
         if is_whole:
-            del keepers[register]
-    if keepers != empty.keepers:
-        situation.update_generation(empty, keepers=keepers)
+            whole.append(register)
+    custody.leave_to_the_store(situation, empty, whole)
     return state
 
 

@@ -125,17 +125,6 @@ def test_packets_wait_behind_a_message_until_python_has_handled_it(new_bench):
     assert bench.sent() == [(NEXT_TAG, b"after")]
 
 
-def test_after_a_standstill_no_packet_is_taken_before_python_has_heard_of_it(new_bench):
-    bench = new_bench(fence_s=0.2)
-    bench.datapath.set_attention(BACKUP, True, False)
-    time.sleep(0.25)
-    bench.feed(packets(b"backlog"))
-    assert not bench.loop.take_counts()
-    assert (Upcall.STOOD_STILL, 0, b"") in bench.upcalls()
-    bench.upcalls()
-    assert (TAG, Event.ARRIVED + IN, 1) in bench.loop.take_counts()
-
-
 def test_a_session_that_ended_after_its_events_were_given_is_not_read():
     with contextlib.closing(Bench(python_datapath, fence_s=0.02)) as bench:
         bench.far_ends[IN].sendall(packets(b"stale"))

@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
+from tasuki.forwarding.machine.registers import ORDERS_LAST_S
 
 from tasuki.forwarding import Phase
-from tasuki.forwarding.machine.registers import ORDERS_LAST_S
 from tests.support.graphs import COUNT, stateful
 from tests.support.waiting import until
 

@@ -8,7 +8,7 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Goodbye, Order, Stamp, Writes
+from tasuki.forwarding.messages import Goodbye, Update, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
 PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
@@ -22,9 +22,7 @@ _LARGEST_FRAME_BYTES = 1 << 28
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
-_writes_decoder = msgspec.msgpack.Decoder(
-    tuple[int, str, Stamp, bytes, bool, tuple[Order, ...], Stamp | None]
-)
+_writes_decoder = msgspec.msgpack.Decoder(tuple[int, bool, tuple[Update, ...]])
 
 
 def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
@@ -35,7 +33,7 @@ def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
         if isinstance(item, Batch):
             kind, body = PACKETS, item.records
             charged_bytes -= len(item.origins) // ORIGIN_BYTES * LENGTH_BYTES
-        elif isinstance(item, Writes):
+        elif isinstance(item, Writes) and not item.goes_back:
             tag, *rest = msgspec.structs.astuple(item)
             kind, body = WRITES, TAG.pack(tag) + _encode(rest)
         else:

@@ -32,8 +32,6 @@ class Upcall(enum.IntEnum):
     """
     WRITES = 12
     """The body is register writes that end here, or could not be passed on at once."""
-    STOOD_STILL = 13
-    """The thread is half a fence time late. No link's packets are taken until this has been handled."""
 
 
 GATED = 4

@@ -244,9 +244,6 @@ class Link:
         self._heard_at, self._probed_at, self._silent = self._shared.now, math.inf, False
         self._take_frames()
 
-    def block(self) -> None:
-        self._blocked = True
-
     def resume(self) -> None:
         """Goes on with what waited behind messages, now that Python has handled them all."""
         was_stalled, self._blocked, self._stalled = self._stalled, False, False

@@ -98,10 +98,6 @@ class PythonDatapath:
     def poll(self) -> None:
         shared = self._shared
         shared.read_clock()
-        if shared.now > self._watch_at + WATCH * shared.fence_s:
-            shared.upcall(Upcall.STOOD_STILL, 0)
-            for link in self._links.values():
-                link.block()
         if not shared.loop.is_behind:
             shared.loop.excess_s = 0
         shared.loop.begin_turn()

@@ -142,6 +142,7 @@ class Device:
             has_left=self.node.has_left,
             strays=self.node.strays(),
             former_users=self.node.former_users(),
+            registers=self.node.holdings(),
         )
 
     def _progress(self) -> dict[int, Progress]:

@@ -7,7 +7,6 @@ whatever it came for, carries out what the machine then has to say, and lets the
 import asyncio
 import contextlib
 import functools
-import math
 import os
 import sys
 import time
@@ -51,6 +50,7 @@ from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.messages import Order
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
+from tasuki.forwarding.terms import Holding, Stamp
 from tasuki.wire.directory import Directory, NodeAddresses
 
 # How often a lost neighbour is dialled again.
@@ -113,7 +113,6 @@ class Node:
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
-        self._tick_due_s = math.inf
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_export: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
@@ -184,7 +183,6 @@ class Node:
         is_outermost = not self._has_lock
         with self._locked():
             if is_outermost and not self._is_closed:
-                self._look_for_a_standstill()
                 self._take_upcalls()
             try:
                 yield
@@ -353,6 +351,9 @@ class Node:
         with self.exclusive():
             return self._machine.progress()
 
+    def holdings(self) -> dict[str, Holding]:
+        return self._machine.holdings()
+
     def probed(self) -> dict[str, bool]:
         return self._machine.probed()
 
@@ -393,7 +394,7 @@ class Node:
     def may_write(self, register_id: str) -> bool:
         return self._machine.may_write(register_id)
 
-    def stamp(self, register_id: str) -> tuple[int, int]:
+    def stamp(self, register_id: str) -> Stamp:
         return self._machine.stamp(register_id)
 
     @contextlib.contextmanager
@@ -466,19 +467,11 @@ class Node:
         with self.exclusive():
             pass
 
-    def _look_for_a_standstill(self) -> None:
-        """The datapath tells of one too, but Python may wake first, and find that sessions have ended."""
-        if time.monotonic() > self._tick_due_s + self._fence_s / 2:
-            self._tick_due_s = math.inf
-            self._machine.note_standstill()
-
     def _take_upcalls(self) -> None:
         while upcalls := self._datapath.take_upcalls():
             for kind, subject, body in upcalls:
                 if kind <= Upcall.SEGMENT_RAN:
                     self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
-                elif kind == Upcall.STOOD_STILL:
-                    self._machine.note_standstill()
                 elif kind == Upcall.OVERLOADED:
                     self._report_overload(body, subject / 1000)
                 elif kind == Upcall.UNREACHABLE and self._hosts:
@@ -574,10 +567,9 @@ class Node:
             # While segments run it goes on ticking, which spares the wake-up that would start it again.
             is_busy = self._machine.needs_tick
             self._machine.tick()
-            self._next_tick, self._tick_due_s = None, math.inf
+            self._next_tick = None
             if is_busy:
                 self._tick_later()
 
     def _tick_later(self) -> None:
         self._next_tick = self._loop.call_later(TICK_S, self._tick)
-        self._tick_due_s = time.monotonic() + TICK_S

@@ -2,8 +2,8 @@
 
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
+from tasuki.forwarding.machine.custody import Cells
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
-from tasuki.forwarding.machine.registers import Cells
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
 
 __all__ = [

@@ -18,27 +18,22 @@ from tasuki.forwarding.entries import Ingress, Register, Run
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.custody import Cells, Copies, Custody, NewCells
 from tasuki.forwarding.machine.dead_ends import DeadEnds
-from tasuki.forwarding.machine.generation import Digests, Generation, Vertex
-from tasuki.forwarding.machine.hand_overs import HandOvers
+from tasuki.forwarding.machine.generation import Digests, Generation
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
-from tasuki.forwarding.machine.registers import Cells, NewCells, Registers
-from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
-    Ahead,
     Bind,
-    Broken,
-    Claim,
     Close,
     Commit,
     Confirm,
     DeadEnd,
     Doubt,
-    GenerationMessage,
+    EdgeMessage,
     Invite,
     Message,
     Order,
@@ -46,18 +41,15 @@ from tasuki.forwarding.messages import (
     Pong,
     Rebind,
     Recall,
-    Receipt,
     Refuse,
-    Repeat,
-    Repeated,
-    Stamp,
+    StreamMessage,
     Unbind,
-    Writes,
 )
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.sampling import SegmentRun
+from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 
 _REMEMBERED_GENERATIONS = 32
 
@@ -104,21 +96,19 @@ class NodeMachine:
         self._name = name
         self._segments, self._digests = segments, digests
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
-        self._registers = Registers(new_cells, new_buckets or new_cells, self._traffic.marks)
+        self._copies = Copies(new_cells, new_buckets or new_cells, self._traffic.marks)
+        self._custody = Custody(self._traffic, self._copies)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
         self._generations = self._traffic.generations
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._newest_held = 0
         self._committed: dict[str, Commit] = {}
-        self._offered: defaultdict[str, set[int]] = defaultdict(set)
-        self._closing = Closing(self._traffic, self._registers)
-        self._standbys = Standbys(self._traffic, self._closing, self._registers)
+        # By neighbour, the generations that it has bound before this node, with their messages since.
+        self._offered: defaultdict[str, dict[int, list[StreamMessage]]] = defaultdict(dict)
+        self._closing = Closing(self._traffic, self._custody)
         self._dead_ends = DeadEnds(self._traffic, self._closing)
-        self._rebinding = Rebinding(self._traffic, self._closing, self._standbys, self._committed)
-        self._hand_overs = HandOvers(
-            self._traffic, self._closing, self._registers, self._standbys, self._committed
-        )
+        self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._invitations = Invitations()
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
@@ -128,8 +118,6 @@ class NodeMachine:
     def recable(self, cabling: Cabling) -> None:
         """Takes on new links, and a new budget and MTU. Generations that it holds keep the MTU they had."""
         self._add_links(cabling)
-        for generation in self._generations.values():
-            self._closing.receipts.tell_speeds(generation)
 
     def _add_links(self, cabling: Cabling) -> None:
         self._traffic.links.endpoints = cabling.endpoints
@@ -150,20 +138,20 @@ class NodeMachine:
         self._invite(generation)
         for neighbour in generation.live_neighbours():
             self._traffic.send(neighbour, Bind(generation.number))
-            if generation.number in self._offered[neighbour]:
-                self._offered[neighbour].remove(generation.number)
+        for neighbour in generation.live_neighbours():
+            if (early := self._offered[neighbour].pop(generation.number, None)) is not None:
                 generation.unbound.remove(neighbour)
+                for message in early:
+                    self._custody.receive(neighbour, message)
 
     def remove(self, number: int) -> None:
         self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
         self._invitations.accepted.discard(number)
-        self._closing.with_broken_streams.discard(generation)
-        self._closing.receipts.forget(generation)
+        self._custody.remove(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
-            self._registers.detach(vertex)
             self._traffic.forget(vertex)
         for neighbour in generation.listeners():
             if not generation.awake:
@@ -202,10 +190,10 @@ class NodeMachine:
                         self._traffic.open(vertex)
                 self._closing.examine(generation.vertices)
             elif not generation.awake and generation.number in generations:
-                generation.predecessor = max((n for n in generations if n < generation.number), default=None)
                 if generation.number < newest:
                     self._rebinding.supersede(generation)
                 self._wake(generation)
+            self._custody.review(generation)
         self._note_change()
 
     def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:
@@ -246,10 +234,10 @@ class NodeMachine:
 
     def keep_registers(self, register_ids: frozenset[str]) -> None:
         """Keeps these cells even once no generation names them, and drops any others that none names."""
-        self._registers.keep(register_ids)
+        self._custody.keep(register_ids)
 
     def restore_cells(self, register: Register, generation: int, page: Page) -> None:
-        self._registers.restore(register, generation, page)
+        self._copies.restore(register, generation, page)
 
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
@@ -260,7 +248,7 @@ class NodeMachine:
     def reset(self) -> None:
         """Ends every session, and forgets all but the counts."""
         self.probe(frozenset())
-        self._registers.keep(())
+        self._custody.keep(())
         for number in list(self._generations):
             self.remove(number)
         for neighbour in self._traffic.links.numbers:
@@ -303,23 +291,19 @@ class NodeMachine:
             self._traffic.send(neighbour, Pong())
         elif isinstance(message, Pong):
             self._closing.changed |= self._probes.hear_answer(neighbour)
-        else:
+        elif not isinstance(message, StreamMessage):
             self._receive_for_generation(neighbour, message)
+        elif message.generation in self._offered[neighbour]:
+            self._offered[neighbour][message.generation].append(message)
+        else:
+            self._custody.receive(neighbour, message)
 
-    def _receive_for_generation(self, neighbour: str, message: GenerationMessage) -> None:
+    def _receive_for_generation(self, neighbour: str, message: EdgeMessage) -> None:
         if isinstance(message, Invite) and self._may_accept(neighbour, message):
             self._accept(message.routes)
         generation = self._generations.get(message.generation)
         if generation is None:
             self._receive_about_unknown(neighbour, message)
-        elif isinstance(message, Claim):
-            self._rebinding.claim(generation, message.segment)
-        elif isinstance(message, Receipt):
-            self._closing.receipts.receive(neighbour, generation, message)
-        elif isinstance(message, Repeat | Repeated | Broken | Ahead):
-            self._receive_about_writes(neighbour, generation, message)
-        elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
-            self._hand_overs.receive_cells(vertex, message)
         elif isinstance(message, Refuse):
             self._rebinding.hear_refusal(generation, neighbour, message)
             self._awaited = None
@@ -330,25 +314,13 @@ class NodeMachine:
         else:
             self._receive_from_live(neighbour, generation, message)
 
-    def _receive_from_live(self, neighbour: str, generation: Generation, message: GenerationMessage) -> None:
+    def _receive_from_live(self, neighbour: str, generation: Generation, message: EdgeMessage) -> None:
         if isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
-        elif isinstance(message, Close | Writes):
-            self._receive_on_edge(neighbour, generation, message)
+        elif isinstance(message, Close):
+            self._receive_close(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
-
-    def _receive_about_writes(
-        self, neighbour: str, generation: Generation, message: Repeat | Repeated | Broken | Ahead
-    ) -> None:
-        if isinstance(message, Repeat):
-            self._hand_overs.receive_repeat(neighbour, generation, message)
-        elif isinstance(message, Broken):
-            self._standbys.receive_broken(neighbour, generation, message)
-        elif isinstance(message, Ahead):
-            self._standbys.hear_ahead(generation, message)
-        elif vertex := self._route_of_writes(neighbour, generation, message):
-            self._hand_overs.receive_repeated(vertex, message)
 
     def end_session(self, neighbour: str) -> None:
         """The session has died, or could not be opened."""
@@ -363,12 +335,13 @@ class NodeMachine:
         self._awaited = None
         self._traffic.groups.take_backups(neighbour, self._traffic.vertices)
         self._closing.examine(self._closing.behind_packets)
+        self._custody.end_session(neighbour)
 
     def retry(self) -> None:
         """Asks lost neighbours to come back. To be called a few times a second while `needs_retry`."""
         for generation in self._generations.values():
             self._rebinding.recall(generation)
-            self._hand_overs.ask_again(generation)
+        self._custody.retry()
         self._probes.ping()
         if self._traffic.ports.strays.are_ageing:
             former_users = self.former_users()
@@ -378,27 +351,19 @@ class NodeMachine:
 
     def tick(self) -> None:
         """To be called every few tens of milliseconds while `needs_tick`. Safety never depends on it."""
-        self._closing.account()
+        self._custody.tick()
         self._traffic.books.unstamped = False
         self._closing.tick()
         self._dead_ends.tick()
-        for generation in self._generations.values():
-            self._standbys.announce(generation)
-
-    def note_standstill(self) -> None:
-        """The node has not run for so long that the other holder may have gone on. Its backlog must wait."""
-        for generation in self._generations.values():
-            self._closing.doubt_standbys(generation)
-            self._closing.doubt_breaks(generation)
 
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
-        if self._closing.receipts.needs_export:
+        if self._custody.gates.needs_export:
             self._closing.account()
 
     def withhold_digests(self) -> None:
         """To be called before any are read, so that those of packets which wait at a gate are not."""
-        if any(gate.runs[0].digests for each in self._generations.values() for gate in each.gates.values()):
+        if any(vertex.gate and vertex.digests for vertex in self._traffic.vertices.values()):
             self._closing.account()
 
     def deliver_all(self) -> bool:
@@ -424,13 +389,7 @@ class NodeMachine:
         if self._has_opened_ports and not self._notices:
             self._has_opened_ports = False
             traffic.ports.enter_strays()
-        while traffic.to_claim:
-            generation, segment = traffic.to_claim.pop()
-            if closing.may_claim(generation, segment):
-                self._rebinding.claim(generation, segment)
-        closing.receipts.send_due()
-        if closing.to_examine or traffic.buffer.news or closing.receipts.stirred:
-            self._standbys.review(list(closing.to_examine))
+        if not closing.settled:
             closing.settle()
             self._awaited = None
         notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
@@ -482,22 +441,12 @@ class NodeMachine:
 
     @property
     def holds_registers(self) -> bool:
-        return bool(self._registers)
+        return bool(self._copies.by_id)
 
     @property
     def settled(self) -> bool:
-        closing, traffic = self._closing, self._traffic
-        return not (
-            closing.to_examine
-            or closing.changed
-            or closing.receipts.due
-            or closing.receipts.stirred
-            or traffic.buffer.news
-            or traffic.to_claim
-            or traffic.for_hosts
-            or self._notices
-            or self._has_opened_ports
-        )
+        has_news = self._closing.changed or self._traffic.for_hosts or self._notices
+        return self._closing.settled and not (has_news or self._has_opened_ports)
 
     @property
     def has_unexported_packets(self) -> bool:
@@ -509,19 +458,16 @@ class NodeMachine:
 
     @property
     def needs_retry(self) -> bool:
-        if self._needs_retry or self._traffic.ports.strays.are_ageing:
-            return True
-        return any(map(Generation.streams_to_repeat, self._closing.with_broken_streams))
+        return self._needs_retry or self._traffic.ports.strays.are_ageing or self._custody.needs_retry
 
     @property
     def needs_tick(self) -> bool:
         return bool(
             self._closing.waits.needs_tick
-            or self._closing.waking_ticks
-            or self._closing.receipts.needs_tick
+            or self._custody.gates.needs_tick
             or self._dead_ends.needs_tick
             or any(self._closing.firm_refusal_ticks.values())
-            or (self._traffic.books.unstamped and self._registers)
+            or (self._traffic.books.unstamped and self.holds_registers)
         )
 
     @property
@@ -539,7 +485,13 @@ class NodeMachine:
     def progress(self) -> dict[int, Progress]:
         self._closing.account()
         has_successor = self._traffic.ports.has_successor
-        return {number: each.progress(has_successor) for number, each in self._generations.items()}
+        return {
+            number: self._custody.progress(number, each.progress(has_successor))
+            for number, each in self._generations.items()
+        }
+
+    def holdings(self) -> dict[str, Holding]:
+        return self._custody.holdings()
 
     def probed(self) -> dict[str, bool]:
         return dict(self._probes.outcomes)
@@ -612,52 +564,50 @@ class NodeMachine:
         generation = self._generations.get(number)
         return generation.runners.get(segment) if generation else None
 
+    # Registers
+
     def cells(self, register_id: str) -> Cells | None:
-        return self._registers.cells(register_id)
+        copy = self._copies.by_id.get(register_id)
+        return copy.cells if copy else None
 
     def stamp(self, register_id: str) -> Stamp:
-        return self._registers.stamp(register_id)
+        copy = self._copies.by_id.get(register_id)
+        return copy.stamp if copy else UNUSED
 
     def may_write(self, register_id: str) -> bool:
         """Says whether packets of the committed generations could yet be run on a register's cells here."""
-        return self._registers.has_open_run(register_id)
+        return self._custody.may_write(register_id)
 
     def owns(self, register_id: str, generation: int) -> bool:
         """Says whether a packet of this generation would use these cells here, now."""
-        return self._registers.user_of(register_id, generation) is not None
+        return self._custody.serving(register_id, generation) is not None
 
     def has_carried_out(self, register_id: str, order: Order) -> bool:
         """Says whether a register that this node `owns` has had an order, here or at an earlier owner."""
-        return self._registers.has_carried_out(register_id, order)
+        return self._copies.by_id[register_id].has_carried_out(order)
 
     def note_order(self, register_id: str, generation: int, order: Order) -> None:
         """Passes on, as a packet's, what an order has just written to cells that this node `owns`."""
-        if run := self._registers.user_of(register_id, generation):
-            self._closing.note_use(run, {register_id: order})
-            self._standbys.announce(run.generation)
+        self._custody.publish(register_id, generation, {register_id: order})
 
     def awaits_standby(self, register_id: str, generation: int) -> bool:
         """Says whether this node's standby has yet to get a register's cells."""
-        held = self._generations.get(generation)
-        gate = held.gates.get(register_id) if held else None
-        return gate is not None and not gate.is_open and gate.is_ahead(register_id)
+        holder = self._custody.serving(register_id, generation)
+        return holder is not None and holder.awaits_first_receipt
 
     def when_safe(self, register_id: str, generation: int, on_outcome: Callable[[bool], None]) -> None:
         """Says in time whether cells that this node `owns` will outlast it, as they are now."""
-        self._closing.account()
-        if gate := self._generations[generation].gates.get(register_id):
-            self._closing.receipts.follow(gate, on_outcome)
-        else:
-            on_outcome(True)
+        self._custody.publish(register_id, generation, on_outcome=on_outcome)
 
     # Generations
 
     def _generations_of(self, deployment: str) -> list[Generation]:
         return [g for g in self._generations.values() if g.routes.deployment == deployment]
 
-    def _add(self, routes: NodeRoutes) -> Generation:
+    def _add(self, routes: NodeRoutes, *, is_by_invitation: bool = False) -> Generation:
         check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)
         generation = Generation(routes, routes.first_tags.get(self._name, 0))
+        generation.is_by_invitation = is_by_invitation
         self._bind_segments(generation)
         self._generations[generation.number] = generation
         self._newest_held = max(self._newest_held, generation.number)
@@ -667,18 +617,17 @@ class NodeMachine:
 
     def _bind_segments(self, generation: Generation) -> None:
         runners = generation.runners
+        self._custody.add(generation)
         try:
             for vertex in generation.vertices:
-                cells = self._registers.attach(vertex)
                 if isinstance(run := vertex.entry.action, Run):
                     if run.segment not in runners:
                         binding = generation.routes.bindings[run.segment]
-                        runners[run.segment] = self._segments(binding, cells)
+                        runners[run.segment] = self._segments(binding, self._custody.cells_of(vertex))
                         generation.digests[run.segment] = tuple(self._digests(binding))
                     vertex.runner = runners[run.segment]
         except Exception:
-            for vertex in generation.vertices:
-                self._registers.detach(vertex)
+            self._custody.remove(generation)
             raise
 
     def _wake(self, generation: Generation) -> None:
@@ -714,7 +663,7 @@ class NodeMachine:
     def _accept(self, routes: NodeRoutes) -> None:
         for dropped in sharing_tags(self._name, routes, self._generations.values()):
             self.remove(dropped)
-        generation = self._add(routes)
+        generation = self._add(routes, is_by_invitation=True)
         self._invitations.accepted.add(generation.number)
         self._notices.append(Invited(generation.number))
         for port in routes.ports:
@@ -730,9 +679,9 @@ class NodeMachine:
 
     def _receive_about_unknown(self, neighbour: str, message: Message) -> None:
         if isinstance(message, Bind):
-            self._offered[neighbour].add(message.generation)
+            self._offered[neighbour][message.generation] = []
         elif isinstance(message, Unbind):
-            self._offered[neighbour].discard(message.generation)
+            self._offered[neighbour].pop(message.generation, None)
         elif isinstance(message, Recall | Invite | Rebind):
             self._traffic.send(neighbour, Unbind(message.generation, self._newest_held < message.generation))
 
@@ -762,33 +711,10 @@ class NodeMachine:
         if generation.phase != phase:
             self._note_change()
 
-    def _receive_on_edge(self, neighbour: str, generation: Generation, message: Close | Writes) -> None:
-        first_tag = generation.routes.first_tags.get(self._name, 0)
-        tag = first_tag + message.entry if isinstance(message, Close) else message.tag
-        vertex = self._traffic.vertices.get(tag)
-        if vertex is None or vertex.generation is not generation:
-            return
-        if not vertex.is_open or neighbour not in vertex.sources:
-            return
-        if isinstance(message, Close):
-            self._closing.receive_close(neighbour, vertex, message)
-        else:
-            self._closing.receive_writes(vertex, message)
-
-    def _closed_route(self, neighbour: str, generation: Generation, writes: Writes) -> Vertex | None:
-        vertex = self._route_of_writes(neighbour, generation, writes)
-        return vertex if vertex and vertex.closed else None
-
-    def _route_of_writes(
-        self, neighbour: str, generation: Generation, message: Writes | Repeated
-    ) -> Vertex | None:
-        """Finds the entry of a route of register writes that a message has come to, open or not."""
-        first_tag = generation.routes.first_tags.get(self._name, 0)
-        tag = message.tag if isinstance(message, Writes) else first_tag + message.entry
-        vertex = self._traffic.vertices.get(tag)
-        if vertex is None or vertex.generation is not generation:
-            return None
-        return vertex if vertex.entry.watched and neighbour in vertex.entry.sources else None
+    def _receive_close(self, neighbour: str, generation: Generation, close: Close) -> None:
+        vertex = generation.vertices[close.entry] if 0 <= close.entry < len(generation.vertices) else None
+        if vertex and vertex.is_open and neighbour in vertex.sources:
+            self._closing.receive_close(neighbour, vertex)
 
     def _hang_up(self, neighbour: str) -> None:
         self.end_session(neighbour)

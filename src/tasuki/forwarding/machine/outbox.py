@@ -66,7 +66,7 @@ def _charged_bytes(item: Batch | Message) -> int:
     """Returns the credit that an item waits for. Other messages than register writes are too small to."""
     if isinstance(item, Batch):
         return len(item.records)
-    return len(item.cells) if isinstance(item, Writes) else 0
+    return sum(len(update.cells) for update in item.updates) if isinstance(item, Writes) else 0
 
 
 class _Queue:

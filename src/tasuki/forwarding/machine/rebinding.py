@@ -14,25 +14,17 @@ superseded generation gives its down edges up at once, and so closes as fast as 
 A `Close` may have been lost with the old session, so the receiver counts its sources afresh and the
 sender repeats every one.
 
-**Stale registers are not served.** A standby runs nothing before it has flooded a `Claim`, and whoever has
-heard one repeats it ahead of any `Rebind`. So an owner that returns learns of it before any packet from such
-a neighbour, and from then on passes its packets to the standby, unrun. The edges of register writes never
-return, since they have missed some: `hand_overs.py` makes up for that.
-
 **Losses stay counted.** Each `Rebind` says how many packets its sender has put into the link, less those it
 took out. Nothing crosses meanwhile, so the sum of the two is what the link has lost.
 """
 
 from collections.abc import Mapping
 
-from tasuki.forwarding.entries import UNRUN, Hop
+from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
-from tasuki.forwarding.machine.standbys import Standbys
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import (
-    Ahead,
-    Claim,
     Close,
     Commit,
     Doubt,
@@ -45,17 +37,10 @@ from tasuki.forwarding.messages import (
 
 
 class Rebinding:
-    def __init__(
-        self,
-        traffic: Traffic,
-        closing: Closing,
-        standbys: Standbys,
-        commits: Mapping[str, Commit],
-    ) -> None:
+    def __init__(self, traffic: Traffic, closing: Closing, commits: Mapping[str, Commit]) -> None:
         """`commits` has the newest that the node knows, by deployment."""
         self._traffic = traffic
         self._closing = closing
-        self._standbys = standbys
         self._commits = commits
 
     def lose(self, generation: Generation, neighbour: str) -> None:
@@ -66,8 +51,7 @@ class Rebinding:
             self._stop_awaiting(generation, neighbour)
             may_return = True
         elif neighbour in generation.live_neighbours():
-            is_needed = generation.has_open_edge(neighbour) or neighbour in generation.passing_writes()
-            may_return = neighbour not in generation.unbound and is_needed
+            may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
         else:
             return
         if generation.superseded or not may_return:
@@ -118,19 +102,6 @@ class Rebinding:
         if isinstance(message, Rebind):
             self._restore(generation, neighbour, generation.net_sent[neighbour] + message.net_sent)
 
-    def claim(self, generation: Generation, segment: int) -> None:
-        """Passes on that a segment's standby has taken over. On its owner, this ends the segment's runs."""
-        if segment in generation.claimed or not generation.awake:
-            return
-        self._closing.account()
-        generation.claimed.add(segment)
-        for neighbour in generation.listeners():
-            self._traffic.send(neighbour, Claim(generation.number, segment))
-        for vertex in generation.vertices:
-            if vertex.is_deposed and vertex.is_open and (vertex.index, UNRUN) in generation.buffered:
-                self._traffic.holds.hold_again(vertex)  # They go to the standby ahead of later ones.
-        self._refresh(generation)
-
     def hear_refusal(self, generation: Generation, neighbour: str, refusal: Refuse) -> None:
         """Sends no packets to a hop while it refuses them. Its edge stays open, and closes as any other."""
         self._traffic.sort_output()
@@ -150,10 +121,6 @@ class Rebinding:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
         if commit := self._commits.get(generation.routes.deployment):
             self._traffic.send(neighbour, commit)
-        for segment in sorted(generation.claimed):
-            self._traffic.send(neighbour, Claim(generation.number, segment))
-        for register, stamp in sorted(generation.ahead.items()):
-            self._traffic.send(neighbour, Ahead(generation.number, register, stamp))
         self._closing.review_refusals(generation)  # A node that wakes finds all its links dead in this turn.
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:
@@ -165,7 +132,6 @@ class Rebinding:
         self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, lost_packets):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
-        self._standbys.greet(generation, neighbour)
         self._refresh(generation)
 
     def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:

@@ -5,7 +5,7 @@ Equal entries are stored once, which is how ECMP paths and backups come to share
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run
@@ -60,13 +60,12 @@ class Graph:
             end = self.forward(node, (end,))
         return end
 
-    def stream(self, path: Path, export: Action, into: Action) -> None:
-        """Adds a route of register writes. It shares no entry, since each must close by itself."""
-        self.vertices.append(Vertex(path[-1], into, (), watched=True))
-        for position in reversed(range(len(path) - 1)):
-            onward: NextHops = (len(self.vertices) - 1,)
-            action = _FORWARD if position else export
-            self.vertices.append(Vertex(path[position], action, ((0, onward),), watched=True))
+    def stream(self, path: Path, actions: Sequence[Action]) -> None:
+        """Adds a stream, with an action for each node. It shares no entry with any other."""
+        groups: NextHopGroups = ()
+        for node, action in zip(reversed(path), reversed(actions), strict=True):
+            self.vertices.append(Vertex(node, action, groups, watched=True))
+            groups = ((0, (len(self.vertices) - 1,)),)
 
     def nodes(self) -> set[str]:
         return {vertex.node for vertex in self.vertices}

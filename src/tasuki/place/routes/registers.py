@@ -5,12 +5,9 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
-from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from tasuki.fabric import Fabric, Reason
-from tasuki.forwarding import TICK_S, Export, Import, Register, Run
+from tasuki.forwarding import TICK_S, Action, Arbiter, Export, Forward, Import, Purpose, Register, Run
 from tasuki.place.model import Chain, ChainSegment, Witness
 from tasuki.place.network import View
 from tasuki.place.routes.arbiters import Exposure, exposure, find_witness
@@ -42,21 +39,16 @@ class Stream:
     """A path on which one switch sends the cells of some registers to another."""
 
     path: Path
-    export: Export
     registers: tuple[Register, ...]
-    standbys_relays: int | None = None
-    standbys_shared: tuple[int, ...] = ()
+    purpose: Purpose
+    arbiter_index: int | None = None
 
     def add_to(self, graph: Graph) -> None:
-        end = Import(self.registers, self.export.hand_over, self.standbys_relays, self.standbys_shared)
-        graph.stream(self.path, self.export, end)
-
-
-class _Reach(NamedTuple):
-    """How many relays of a route each holder must reach, if it is to go on without the other."""
-
-    owner: int
-    standby: int
+        actions: list[Action] = [Forward() for _ in self.path]
+        actions[0], actions[-1] = Export(self.registers, self.purpose), Import(self.registers, self.purpose)
+        if self.arbiter_index is not None:
+            actions[self.arbiter_index] = Arbiter(tuple(register.id for register in self.registers))
+        graph.stream(self.path, actions)
 
 
 def assign_hosts(
@@ -136,19 +128,9 @@ class Replication:
     def exposure(self, fabric: Fabric) -> Exposure:
         return exposure(fabric, self.writes, self.witness)
 
-    def streams(self, fabric: Fabric, registers: tuple[Register, ...]) -> list[Stream]:
-        writes, witness = self.writes, self.witness.path
-        is_a_detour = len(set(witness)) < len(witness) or self.witness.arbiter in fabric.endpoints
-        if is_a_detour or witness == writes:
-            return [Stream(writes, Export(registers), registers)]
-        reaches = _relays_to_reach(fabric, writes, witness)
-        shared, streams = set(writes).intersection(witness[1:-1]), []
-        for path, export, reach in zip(
-            (writes, witness), (Export(registers), Export((), witness_of=registers)), reaches, strict=True
-        ):
-            export = replace(export, relays=reach.owner, shared=_relays_before(shared, path))
-            streams.append(Stream(path, export, registers, reach.standby, _relays_before(shared, path[::-1])))
-        return streams
+    def streams(self, registers: tuple[Register, ...]) -> list[Stream]:
+        witness = Stream(self.witness.path, registers, Purpose.WITNESS, self.witness.arbiter_index)
+        return [Stream(self.writes, registers, Purpose.WRITES), witness]
 
 
 def replicate(
@@ -187,28 +169,6 @@ def replicate(
     return best
 
 
-def _relays_before(switches: Collection[str], path: Path) -> tuple[int, ...]:
-    return tuple(relays for relays, switch in enumerate(path[1:-1]) if switch in switches)
-
-
-def _relays_to_reach(fabric: Fabric, writes: Path, witness: Path) -> list[_Reach]:
-    """Says how far each holder must find each route whole, to go on without the other.
-
-    That is up to the other's domain, which may have failed as one. But some relay must be needed by both,
-    or both could run. Where none would be, each needs every relay.
-    """
-    reaches, has_a_common_relay = [], False
-    for path in (writes, witness):
-        domains = [fabric.switches[switch].domain for switch in path]
-        from_owner = domains[1:].index(domains[-1])
-        from_standby = domains[-2::-1].index(domains[0])
-        reaches.append(_Reach(from_owner, from_standby))
-        has_a_common_relay |= from_owner + from_standby > len(path) - 2
-    if has_a_common_relay and fabric.switches[writes[0]].domain != fabric.switches[writes[-1]].domain:
-        return reaches
-    return [_Reach(len(path) - 2, len(path) - 2) for path in (writes, witness)]
-
-
 def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
     """Gives each holder a `Run`, reachable or not: a node keeps cells only while an entry names them."""
     for index, segment in enumerate(chain.segments):
@@ -218,28 +178,19 @@ def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
 
 
 def hand_overs(
-    chain: Chain, hosts: Sequence[Hosts], holders: Holders, unsettled: Collection[str] = ()
+    chain: Chain, hosts: Sequence[Hosts], holders: Holders
 ) -> dict[tuple[str, str], list[Register]]:
     """Lists the registers that must go from an earlier holder to a new one.
 
-    A new standby gets them too, so that they survive if the new owner dies in the middle of the flip.
-    Any of the holders of an `unsettled` register may have its latest writes, so all hand it over to all.
+    Each earlier holder has a stream to each new one, so that the flip outlasts the loss of any of them.
+    Between the two new holders, that is the route of the writes.
     """
     moves: dict[tuple[str, str], list[Register]] = defaultdict(list)
     for segment, new in zip(chain.segments, hosts, strict=True):
         for register in segment.registers:
-            earlier = holders.get(register.id, ())
-            if not new.active or not earlier:
-                continue
-            if register.id in unsettled:
-                receivers = list(new.holders())
-            elif new.active[0] != earlier[0]:
-                receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
-            else:
-                continue
-            for holder, receiver in product(earlier, receivers):
-                if holder != receiver:
-                    moves[holder, receiver].append(register)
+            leaving = (each for each in holders.get(register.id, ()) if each not in new.holders())
+            for holder, receiver in product(leaving, new.holders()):
+                moves[holder, receiver].append(register)
     return moves
 
 
@@ -250,7 +201,7 @@ def route_hand_overs(
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
         if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
-            yield Stream(path, Export(registers, hand_over=True), registers)
+            yield Stream(path, registers, Purpose.HAND_OVER)
         elif holder not in finder.view.absent:
             names = tuple(register.name for register in registers)
             message = (

@@ -43,7 +43,6 @@ def route(
     *,
     outage: Outage,
     holders: Holders,
-    unsettled: frozenset[str] = frozenset(),
     pickups: Sequence[PickUp] = (),
     with_backups: bool = True,
     without_bypasses: frozenset[str] = frozenset(),
@@ -53,7 +52,7 @@ def route(
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
     `hosts` are each segment's usable copies, preferred first, and `holders` the live nodes that have
-    each register's cells, the present owner first unless it is `unsettled`.
+    each register's cells, the present owner first.
 
     Backups take most of the time. Without them the result
     cannot be installed, but has the same `load`, and the same flaws in all else. No bypass crosses the
@@ -65,12 +64,12 @@ def route(
     primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
     # A detour that fits beside the primary paths can be entered, and left, one port at a time.
-    draft = _Draft(view, chain, hosts, occupancy, holders, reserved, unsettled)
+    draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
     draft.lay(
         primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic), side=side_paths
     )
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
-        draft = _Draft(view, chain, hosts, occupancy, holders, reserved, unsettled)
+        draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
         draft.lay(primary_paths, known=primary_paths, before={}, side=side_paths)
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
@@ -111,14 +110,12 @@ class _Draft:
         occupancy: Occupancy,
         holders: Holders,
         reserved: Load | None = None,
-        unsettled: frozenset[str] = frozenset(),
     ) -> None:
         self._view = view
         self._reserved = reserved
         self._chain = chain
         self._occupancy = occupancy
         self._holders = holders
-        self._unsettled = unsettled
         self._capacity_mbps = view.network.fabric.capacity_mbps
         self._traffic = Traffic(chain)
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
@@ -243,7 +240,7 @@ class _Draft:
         if with_backups:
             failures = self._protect(graph, ecmp_paths, without_bypasses)
         for segment, found in zip(self._chain.segments, self._replications, strict=True):
-            for stream in found.streams(self._view.network.fabric, segment.registers) if found else ():
+            for stream in found.streams(segment.registers) if found else ():
                 stream.add_to(graph)
         registers.keep_cells(graph, self._chain, self._hosts)
         lasting = frozenset(graph.nodes())
@@ -317,7 +314,7 @@ class _Draft:
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""
-        moves = registers.hand_overs(self._chain, self._hosts, self._holders, self._unsettled)
+        moves = registers.hand_overs(self._chain, self._hosts, self._holders)
         if not moves and not pickups:
             return []
         alive = self._view.network.without(Outage(outage.nodes, outage.links))

@@ -13,6 +13,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule
 from tasuki.forwarding.cpu_port import Origin
+from tasuki.forwarding.terms import Stamp
 from tasuki.wire.directory import NodeAddresses
 
 T = TypeVar("T")
@@ -149,7 +150,7 @@ class NextPage(msgspec.Struct, frozen=True):
     """
 
     page: Page | None
-    stamp: tuple[int, int]
+    stamp: Stamp
     now_us: int = 0
     may_change: bool = False
 

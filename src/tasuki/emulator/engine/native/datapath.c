@@ -86,7 +86,6 @@ static void empty_outlets(Datapath *self) {
 
 static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     read_clock(self);
-    note_standstill(self);
     if (!self->loop->is_behind)
         self->loop->excess_s = 0;
     loop_begin_turn(self->loop);

@@ -16,7 +16,6 @@
 /* The kinds of upcall. The first two are also bits of `activity`. */
 enum {
     MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, WRITES,
-    STOOD_STILL,
 };
 enum { GATED = 4 }; /* One more bit of `wake_on`. */
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
@@ -104,7 +103,6 @@ void open_session(Datapath *, Link *, int socket);
 void close_session(Datapath *, Link *);
 void serve_link(Datapath *, Link *, u32 events);
 void resume_links(Datapath *);
-void note_standstill(Datapath *);
 void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);
 bool write_link(Datapath *, Link *, Frame head, Frame body);

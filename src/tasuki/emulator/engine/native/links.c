@@ -330,14 +330,6 @@ void resume_links(Datapath *self) {
     }
 }
 
-void note_standstill(Datapath *self) {
-    if (self->now <= self->watch_at + WATCH * self->fence_s)
-        return;
-    upcall(self, STOOD_STILL, 0, (Frame){0});
-    FOR_EACH(Link, link, self->links)
-        self->has_blocked_links = link->blocked = true;
-}
-
 /* Probes the idle links whose silence matters, and reports the probes that have had no answer. */
 void watch_links(Datapath *self) {
     bool is_due = self->now >= self->watch_at, any_watched = false;

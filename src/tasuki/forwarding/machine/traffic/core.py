@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Ingress, Run
-from tasuki.forwarding.machine.generation import Gate, Generation, Vertex
+from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
@@ -42,8 +42,8 @@ class Traffic:
         self.generations: dict[int, Generation] = {}
         self.vertices: dict[int, Vertex] = {}
         self.for_hosts: list[ForHosts] = []
-        # The segments whose standby here has been sent its first packets.
-        self.to_claim: list[tuple[Generation, int]] = []
+        # The entries that have just got packets which they may not run yet. A standby then asks to.
+        self.newly_holding: list[Vertex] = []
         self.busy_gates: dict[Gate, None] = {}
         self.buffer = buffer = PacketBuffer()
         self.links = links = Links(loop, self.generations, self.vertices)
@@ -115,14 +115,12 @@ class Traffic:
     def _keep(self, vertex: Vertex, batch: Batch) -> None:
         """Sees to packets that an entry has not passed on."""
         if vertex.holding:
+            if vertex.duty is Duty.HOLD and not vertex.held:
+                self.newly_holding.append(vertex)
             self.holds.put(vertex, batch)
-            if (segment := vertex.segment_to_claim) is not None:
-                self.to_claim.append((vertex.generation, segment))
-        elif vertex.is_deposed and vertex.entry.groups.get(TO_STANDBY):
+        elif vertex.duty is Duty.PASS and vertex.entry.groups.get(TO_STANDBY):
             self.groups.send(NoRoute(vertex, TO_STANDBY), batch.pieces(self.loop))
-        elif vertex.is_deposed:
-            self.books.count_out(vertex.tag, "no_path", batch.packets)
-        elif vertex.lacks_cells:
+        elif vertex.duty is not Duty.RUN:
             self.groups.send(NoRoute(vertex, UNRUN), batch.pieces(self.loop))
         elif isinstance(vertex.entry.action, Ingress):
             self.books.count_out(vertex.tag, "too_big", batch.packets)

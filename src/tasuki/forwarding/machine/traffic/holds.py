@@ -4,8 +4,8 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Mapping
 
-from tasuki.forwarding.entries import UNRUN
-from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.entries import TO_STANDBY, UNRUN
+from tasuki.forwarding.machine.generation import Duty, Vertex
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES, NoRoute, PacketBuffer, has_room
@@ -45,7 +45,7 @@ class Holds:
     def release(self, vertex: Vertex) -> None:
         """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
         held, turn_bytes = vertex.held, 0
-        if vertex.is_unsorted and not vertex.lacks_cells:
+        if vertex.is_unsorted and vertex.duty is not Duty.BUFFER:
             self._sort(vertex)
         vertex.holding = False
         self._rules.open(vertex)
@@ -62,13 +62,16 @@ class Holds:
             self._set_holding(vertex)
 
     def hold_again(self, vertex: Vertex) -> None:
-        """Puts back in a `Run`'s hold what it buffered for want of cells, ahead of all that came later."""
+        """Puts back in a `Run`'s hold what it has buffered unrun, ahead of all that came later."""
         self._sort_output()
+        vertex.deferred_from_s = None
+        self.deferring.pop(vertex, None)
         later, vertex.held, vertex.holding = vertex.held, deque(), True
         self.note(vertex, -sum(len(batch.records) for batch in later))
         self._rules.open(vertex)
-        while (place := NoRoute(vertex, UNRUN)) in self._buffer:
-            self.put(vertex, self._buffer.take(place))
+        for place in (NoRoute(vertex, TO_STANDBY), NoRoute(vertex, UNRUN)):
+            while place in self._buffer:
+                self.put(vertex, self._buffer.take(place))
         for batch in later:
             self.put(vertex, batch)
 

@@ -1,9 +1,9 @@
 """Turns each entry, as it is at present, into a rule of the packet loop."""
 
 from tasuki.fabric import Port
-from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
+from tasuki.forwarding.entries import TO_STANDBY, Arbiter, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.generation import Duty, Vertex
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.marks import Marks
@@ -48,14 +48,14 @@ class Rules:
         sources = frozenset([RELEASED, *(self._links.numbers[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex)
-        elif vertex.holding or vertex.is_deposed or vertex.lacks_cells:
+        elif vertex.holding or vertex.duty is not Duty.RUN:
             self._loop.set_rule(vertex.tag, Rule(sources, {0: Exit(OWN_OUTLETS + vertex.tag, vertex.tag)}))
         elif isinstance(action, Deliver):
             self.deliveries[HOST_OUTLETS + vertex.tag] = vertex.port
             self._loop.set_rule(vertex.tag, Rule(sources, {0: Exit(HOST_OUTLETS + vertex.tag, vertex.tag)}))
         elif isinstance(action, Run):
             self._loop.set_rule(vertex.tag, self._running_rule(vertex, action, sources))
-        elif not isinstance(action, Export | Import):
+        elif not isinstance(action, Export | Import | Arbiter):
             self._loop.set_rule(vertex.tag, Rule(sources, self._exits(vertex)))
 
     def open_to_its_backlog(self, entrance: Vertex) -> None:

@@ -1,0 +1,385 @@
+"""All of a node's holders, relays and arbiters, behind one interface.
+
+Whatever may change a holder's role has all of that deployment's holders and streams on this node reviewed.
+There are few, and a steady stream of writes and receipts needs no review.
+"""
+
+import math
+from collections.abc import Callable, Collection, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+
+import msgspec
+
+from tasuki.forwarding.entries import Arbiter, Export, Import, Purpose, Run
+from tasuki.forwarding.machine.custody.copies import Cells, Copies
+from tasuki.forwarding.machine.custody.gates import Gates
+from tasuki.forwarding.machine.custody.holder import Holder, Role
+from tasuki.forwarding.machine.custody.relays import Address, Relay, Voter
+from tasuki.forwarding.machine.custody.transfers import End, Transfers
+from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Broken, Grant, Order, Receipt, Status, StreamMessage
+from tasuki.forwarding.node import Phase, Progress
+from tasuki.forwarding.terms import RESTORED, Holding, Vote
+
+
+@dataclass(slots=True)
+class _Share:
+    """This node's part in one generation's registers. `holder_of` is by register."""
+
+    generation: Generation
+    holders: list[Holder] = field(default_factory=list)
+    holder_of: dict[str, Holder] = field(default_factory=dict)
+    ends: list[End] = field(default_factory=list)
+    stations: dict[Address, End | Relay] = field(default_factory=dict)
+
+
+class Custody:
+    def __init__(self, traffic: Traffic, copies: Copies) -> None:
+        self._stirred: dict[Vertex, None] = {}
+        self._has_news = False
+        self._copies = copies
+        self.gates = Gates(traffic, self._stirred)
+        self._traffic = traffic
+        self._transfers = Transfers()
+        self._shares: dict[int, _Share] = {}
+        self._voters: dict[tuple[str, int], Voter] = {}  # By register and generation.
+        self._kept: Collection[str] = ()
+        self._to_review: dict[str, None] = {}
+        self._to_ping: dict[End, None] = {}
+        self._reported: dict[int, object] = {}
+
+    # Generations
+
+    def add(self, generation: Generation) -> None:
+        share, runs = _Share(generation), dict[str, list[Vertex]]()
+        for vertex in generation.vertices:
+            if vertex.entry.watched:
+                station = self._new_station(vertex)
+                share.stations.update(dict.fromkeys(station.addresses(), station))
+                share.ends += [station] if isinstance(station, End) else []
+            elif vertex.registers:
+                runs.setdefault(vertex.registers[0].id, []).append(vertex)
+        pairs = [end for end in share.ends if end.purpose is not Purpose.HAND_OVER]
+        for first in dict.fromkeys([*runs, *(next(iter(end.copies)) for end in pairs)]):
+            ends = sorted((end for end in pairs if first in end.copies), key=lambda end: end.purpose)
+            self._add_holder(share, runs.get(first, []), ends)
+        if share.stations or share.holders:
+            self._shares[generation.number] = share
+            self.review(generation)
+
+    def _new_station(self, vertex: Vertex) -> End | Relay:
+        action, generation = vertex.entry.action, vertex.generation
+        if isinstance(action, Export | Import):
+            copies = {each.id: self._copies.attach(each, generation) for each in action.registers}
+            self._transfers.add(end := End(vertex, action, self._traffic, copies))
+            return end
+        # An invited endpoint may be offered a generation twice, and would have forgotten its vote.
+        if isinstance(action, Arbiter) and not generation.is_by_invitation:
+            voter = Voter(vertex, self._traffic)
+            self._voters.update(((register, generation.number), voter) for register in action.registers)
+            return voter
+        return Relay(vertex, self._traffic)
+
+    def _add_holder(self, share: _Share, runs: list[Vertex], ends: list[End]) -> None:
+        first = (runs[0] if runs else ends[0].vertex).entry.action
+        registers = (runs[0] if runs else ends[0].vertex).registers
+        copies = [self._copies.attach(register, share.generation) for register in registers]
+        hand_overs = (end for end in share.ends if end.purpose is Purpose.HAND_OVER and end.goes_back)
+        holder = Holder(
+            self._traffic.node,
+            share.generation,
+            is_owner=isinstance(first, Run) and not first.standby,
+            copies=copies,
+            runs=runs,
+            ends=ends,
+            sources=[*ends, *(end for end in hand_overs if any(copy.id in end.copies for copy in copies))],
+            gates=self.gates,
+            transfers=self._transfers,
+        )
+        share.holders.append(holder)
+        for copy in copies:
+            copy.standings[share.generation.number] = holder.standing
+        share.holder_of.update((copy.id, holder) for copy in copies)
+        for run in runs:
+            run.gate, run.duty = holder.gate, Duty.HOLD
+
+    def cells_of(self, run: Vertex) -> dict[str, Cells]:
+        """Return the cells that an entry runs on, by the name of their array."""
+        return {register.name: self._copies.by_id[register.id].cells for register in run.registers}
+
+    def remove(self, generation: Generation) -> None:
+        if share := self._shares.pop(generation.number, None):
+            for holder in share.holders:
+                holder.resign()
+            for end in share.ends:
+                self._transfers.remove(end)
+                self._to_ping.pop(end, None)
+            self._reported.pop(generation.number, None)
+            self._copies.detach(generation.number)
+            self.keep(self._kept)
+            self.review(generation)
+
+    def keep(self, register_ids: Collection[str]) -> None:
+        """Keep the cells and the votes of these registers even if no generation names them, and no others."""
+        self._kept = register_ids
+        self._copies.drop_all_but(register_ids)
+        for register, number in list(self._voters):
+            if register not in register_ids and number not in self._shares:
+                del self._voters[register, number]
+
+    # Events
+
+    def account(self) -> None:
+        """Take in all that the loop has done: its output, its counts, and its writes to registers."""
+        self._traffic.sort_output()
+        ran = self._traffic.collect_counts()
+        waiting = (gate.runs[0] for gate in self._traffic.busy_gates if gate.unstamped)
+        for holder in dict.fromkeys(self._holder_of(run) for run in (*ran, *waiting) if run.registers):
+            holder.publish()
+        for run in ran:
+            for kind in run.digests:
+                kind.take_new(withhold=False)
+
+    def receive(self, neighbour: str, message: StreamMessage) -> None:
+        share = self._shares.get(message.generation)
+        station = share.stations.get((neighbour, message.tag, message.goes_back)) if share else None
+        if share is None or station is None:
+            return
+        if isinstance(message, Receipt):
+            slowest = min(message.bytes_per_s, self._traffic.links.bytes_per_s(neighbour))
+            message = msgspec.structs.replace(message, bytes_per_s=slowest)
+        if isinstance(station, End):
+            self._receive_at_end(share, station, message)
+            self._review_all()  # A holder that must stop does so before another packet can run.
+        else:
+            vote = station.vote if isinstance(station, Voter) else None
+            station.take(message)
+            self._has_news |= isinstance(station, Voter) and station.vote is not vote
+
+    def _receive_at_end(self, share: _Share, end: End, message: StreamMessage) -> None:
+        holder = _holder_at(share, end)
+        is_steady = False
+        if end.is_broken and not isinstance(message, Broken | Grant):
+            end.note_repair()
+            self.review(share.generation)
+        if isinstance(message, Broken):
+            end.note_break(message)
+        elif isinstance(message, Grant):
+            if holder and message.vote.round > holder.vote.round:
+                holder.vote = message.vote
+        elif isinstance(message, Status):
+            self.account()
+            end.take_status(message)
+        elif isinstance(message, Receipt):
+            is_steady = holder is not None and self._take_receipt(holder, message)
+        else:
+            self.account()
+            is_steady = end.take_writes(message) and holder is not None and self._follows_steadily(holder)
+        if not is_steady:
+            self.review(share.generation)
+
+    def _take_receipt(self, holder: Holder, receipt: Receipt) -> bool:
+        """Say whether it needs no review."""
+        is_of_the_same_term = holder.receipt.term == receipt.stamp.term
+        if holder.gate:
+            holder.gate.bytes_per_s = receipt.bytes_per_s or math.inf
+        holder.take_receipt(receipt.stamp)
+        return is_of_the_same_term and holder.role is Role.RUNNING
+
+    def _follows_steadily(self, holder: Holder) -> bool:
+        """Send a receipt for writes that can change no role here, and say whether these were such."""
+        own, number = holder.stamp, holder.generation.number
+        is_the_only_user = all(len(copy.generations) == 1 for copy in holder.copies)
+        is_steady = holder.role is Role.FOLLOWING and own.term == (number, holder.standing.round)
+        if is_steady and is_the_only_user and not any(run.held or run.gated_packets for run in holder.runs):
+            holder.send_receipt()
+            return True
+        return False
+
+    def end_session(self, neighbour: str) -> None:
+        for number, share in self._shares.items():
+            for (sender, tag, goes_back), station in share.stations.items():
+                if sender == neighbour and isinstance(station, Relay):
+                    station.lose(Broken(tag, number, goes_back))
+                elif sender == neighbour and isinstance(station, End):
+                    self._receive_at_end(share, station, Broken(tag, number, goes_back))
+
+    def retry(self) -> None:
+        """Ask along each broken stream that is still of use."""
+        for end in self._to_ping:
+            end.ping()
+            self.review(end.generation)
+
+    def tick(self) -> None:
+        self.account()
+        for gate in self.gates.tick():
+            self.review(gate.runs[0].generation)
+
+    # Reviews
+
+    @property
+    def needs_retry(self) -> bool:
+        return bool(self._to_ping)
+
+    @property
+    def settled(self) -> bool:
+        return not (self._to_review or self._stirred or self._has_news)
+
+    def review(self, generation: Generation) -> None:
+        """Have a generation's deployment reviewed before the node's turn ends."""
+        if self._shares:
+            self._to_review[generation.routes.deployment] = None
+
+    def settle(self) -> tuple[list[Vertex], bool]:
+        """Return the entries that are to be examined, and whether there is news for the leader."""
+        self._review_all()
+        stirred, has_news, self._has_news = list(self._stirred), self._has_news, False
+        self._stirred.clear()
+        return stirred, has_news
+
+    def _review_all(self) -> None:
+        while self._to_review:
+            self.account()
+            deployment, _ = self._to_review.popitem()
+            shares = [each for _, each in sorted(self._shares.items())]
+            shares = [each for each in shares if each.generation.routes.deployment == deployment]
+            holders = [holder for share in shares for holder in share.holders]
+            before = None
+            while before != (before := [(holder.role, holder.stamp) for holder in holders]):
+                for holder in holders:
+                    holder.review()
+            for share in shares:
+                self._act_on_review(share)
+
+    def _act_on_review(self, share: _Share) -> None:
+        for holder in share.holders:
+            self._assign(holder)
+            for end in holder.sources if holder.role is not Role.OVER and not holder.is_replaced else ():
+                if end in holder.ends or not holder.has_base:
+                    registers = [copy.id for copy in holder.copies if copy.id in end.copies]
+                    self._transfers.fetch_if_needed(end, registers, may_subscribe=not holder.has_base)
+        for end in share.ends:
+            self._tell_far_end(share, end)
+        standings = [(holder.standing, holder.stamp.generation) for holder in share.holders]
+        news = self.progress(share.generation.number, Progress(Phase.INSTALLED)), standings
+        self._has_news |= news != self._reported.get(share.generation.number)
+        self._reported[share.generation.number] = news
+
+    def _tell_far_end(self, share: _Share, end: End) -> None:
+        holder, needs_a_base = _holder_at(share, end), any(map(_needs_a_base, _receivers(share, end)))
+        end.tell(
+            feeds=holder is not None and holder.is_running and holder.end_in_use is end,
+            needs_nothing=not needs_a_base,
+            pair=holder.pair if holder else None,
+        )
+        is_finished = self.may_close(end.vertex)
+        if is_finished and end.vertex.is_open and not end.vertex.has_input:
+            self._stirred[end.vertex] = None
+        if end.is_broken and (needs_a_base or not is_finished or (holder and holder.asks)):
+            self._to_ping[end] = None
+        else:
+            self._to_ping.pop(end, None)
+
+    def _assign(self, holder: Holder) -> None:
+        """Have a holder's entries hold their packets until they are examined, if their duty has changed."""
+        duty = holder.duty
+        for run in holder.runs:
+            if run.is_open and run.duty is not duty:
+                run.duty = duty
+                self._traffic.holds.hold_again(run)
+                self._stirred[run] = None
+
+    # Questions
+
+    def may_close(self, vertex: Vertex) -> bool:
+        """Say whether an entry that has no more input is of no more use to any register."""
+        if not vertex.registers or (share := self._shares.get(vertex.generation.number)) is None:
+            return True
+        if isinstance(run := vertex.entry.action, Run):
+            self.account()
+            if vertex.generation.superseded:
+                return vertex.gate not in self._traffic.busy_gates
+            return run.is_resumed and not vertex.gated_packets  # Any other serves controllers too.
+        end = next(end for end in share.ends if end.vertex is vertex)
+        if holder := _holder_at(share, end):
+            return holder.role is Role.OVER
+        is_hopeless = end.is_broken and vertex.generation.superseded
+        return end.goes_back or is_hopeless or bool(end.peer and end.peer.needs_nothing)
+
+    def progress(self, number: int, progress: Progress) -> Progress:
+        """Add to a generation's progress what the leader is to know of its registers."""
+        if (share := self._shares.get(number)) is None or not share.holders:
+            return progress
+
+        def registers(is_so: Callable[[Holder], bool]) -> frozenset[str]:
+            return frozenset(copy.id for holder in share.holders if is_so(holder) for copy in holder.copies)
+
+        copies = (copy for holder in share.holders for copy in holder.copies)
+        return replace(
+            progress,
+            took_over=registers(lambda holder: holder.is_running and not holder.is_owner),
+            lacking=registers(lambda holder: any(r.is_open and r.duty is Duty.BUFFER for r in holder.runs)),
+            confirmed=registers(lambda holder: holder.stamp.generation >= number),
+            recovered=frozenset(copy.id for copy in copies if copy.recovered_in == number),
+            is_catching_up=not share.generation.awake and any(map(_is_catching_up, share.holders)),
+        )
+
+    def holdings(self) -> dict[str, Holding]:
+        votes: dict[str, dict[int, Vote]] = {}
+        for (register, number), voter in self._voters.items():
+            votes.setdefault(register, {})[number] = replace(voter.vote, is_final=number not in self._shares)
+        holdings = {register: Holding(votes=of_register) for register, of_register in votes.items()}
+        for copy in self._copies.by_id.values():
+            holdings[copy.id] = Holding(copy.stamp.generation, dict(copy.standings), votes.get(copy.id, {}))
+        return holdings
+
+    def may_write(self, register_id: str) -> bool:
+        """Say whether packets of the committed generations could yet be run on a register's cells here."""
+        holders = filter(None, (share.holder_of.get(register_id) for share in self._shares.values()))
+        return any(run.is_open for holder in holders for run in holder.runs)
+
+    def serving(self, register_id: str, generation: int) -> Holder | None:
+        """Return the holder that would run a packet of this generation on a register here, now."""
+        share = self._shares.get(generation)
+        holder = share.holder_of.get(register_id) if share else None
+        if holder and holder.is_running and any(run.is_open and run.duty is Duty.RUN for run in holder.runs):
+            return holder
+        return None
+
+    def publish(
+        self,
+        register_id: str,
+        generation: int,
+        orders: Mapping[str, Order] = {},
+        on_outcome: Callable[[bool], None] | None = None,
+    ) -> None:
+        """Pass on, as a packet's, what a controller has just read or written where a holder is `serving`."""
+        self.account()
+        if holder := self.serving(register_id, generation):
+            holder.publish(orders, on_outcome)
+        elif on_outcome:
+            on_outcome(False)
+
+    def _holder_of(self, run: Vertex) -> Holder:
+        return self._shares[run.generation.number].holder_of[run.registers[0].id]
+
+
+def _holder_at(share: _Share, end: End) -> Holder | None:
+    """Return the holder that an end joins to its partner. That of a hand-over has none."""
+    return None if end.purpose is Purpose.HAND_OVER else share.holder_of[next(iter(end.copies))]
+
+
+def _receivers(share: _Share, end: End) -> Iterator[Holder]:
+    return (holder for holder in share.holders if end in holder.sources)
+
+
+def _needs_a_base(holder: Holder) -> bool:
+    return not (holder.has_base or holder.role is Role.OVER)
+
+
+def _is_catching_up(holder: Holder) -> bool:
+    """Say whether a holder has yet to get cells that it will need, from an earlier holder in touch."""
+    earlier = holder.generation.routes.earlier_holders
+    is_new = any(copy.stamp <= RESTORED and earlier.get(copy.id) for copy in holder.copies)
+    return any(end.is_fetching or (is_new and not (end.peer or end.is_broken)) for end in holder.sources)

@@ -1,0 +1,119 @@
+"""Keeps the packets that a holder has run until the other holder has their writes.
+
+A holder that is cut off, or that wakes from a pause, runs packets for a while before it learns that the other
+has gone on alone. So packets, their digests and a controller's answers wait at a *gate*, in *lots* that each
+have one stamp. A lot leaves on a receipt for its stamp, or when its holder goes on alone. Otherwise it is
+dropped, as if it had been on the link that died. This is an output commit.
+
+The ticks here decide only how many packets that costs: while receipts are overdue, packets are held unrun.
+"""
+
+from collections.abc import Callable
+
+from tasuki.forwarding.machine.generation import Gate, Lot, Vertex
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.terms import Stamp
+
+# With the time to the first export, that is well within the second in which a failure may cost packets.
+OVERDUE_TICKS = 6
+# A route that is slow, and not dead, must not stop its holder. So twice its recent lag is allowed on top.
+_MOST_LAG_TICKS = 60
+_LEAST_LAG_TICKS = 2
+# Once the writes that await a receipt would take their slowest link so long, excess is shed unrun. Its own
+# writes would hold up the receipts for all other packets.
+_LONGEST_BACKLOG_S = 0.05
+
+
+class Gates:
+    """`stirred` gets the entries that are to be examined."""
+
+    def __init__(self, traffic: Traffic, stirred: dict[Vertex, None]) -> None:
+        self._traffic = traffic
+        self._stirred = stirred
+        self._lagging: dict[Gate, None] = {}
+
+    @property
+    def needs_export(self) -> bool:
+        """Whether packets wait for an export, and their gate for no receipt. A slow route gets fewer."""
+        return any(gate.unstamped and not gate.lots for gate in self._traffic.busy_gates)
+
+    @property
+    def needs_tick(self) -> bool:
+        busy = self._traffic.busy_gates
+        return bool(self._lagging) or any(gate.unstamped or not gate.is_overdue for gate in busy)
+
+    def add_lot(
+        self, gate: Gate, stamp: Stamp, size_bytes: int, on_outcome: Callable[[bool], None] | None
+    ) -> None:
+        """Put all that has come to a gate behind the export that has just been made, which had this size."""
+        made = ((kind, kind.take_new(withhold=True)) for kind in gate.runs[0].digests)
+        digests = [(kind, numbers) for kind, numbers in made if numbers]
+        gate.lots.append(Lot(stamp, gate.unstamped, digests, size_bytes, on_outcome))
+        gate.unstamped, self._traffic.busy_gates[gate] = [], None
+        self._review(gate)
+
+    def let_out(self, gate: Gate, receipt: Stamp) -> None:
+        if not gate.lots:
+            return
+        while gate.lots and gate.lots[0].stamp.term == receipt.term and gate.lots[0].stamp <= receipt:
+            self._end(lot := gate.lots.popleft(), is_safe=True)
+            if lot.ticks > max(gate.lag_ticks, _LEAST_LAG_TICKS - 1):
+                gate.lag_ticks, self._lagging[gate] = min(lot.ticks, _MOST_LAG_TICKS), None
+        self._review(gate)
+
+    def empty(self, gate: Gate, *, is_safe: bool) -> None:
+        """Let out all lots, or else drop them."""
+        if gate.lots:
+            while gate.lots:
+                self._end(gate.lots.popleft(), is_safe=is_safe)
+            self._review(gate)
+
+    def set_open(self, gate: Gate, *, is_open: bool) -> None:
+        if gate.is_open != is_open:
+            gate.is_open = is_open
+            self._set_rules(gate)
+
+    def tick(self) -> list[Gate]:
+        """Return the gates whose receipts have just become overdue."""
+        overdue = []
+        for gate in list(self._lagging | self._traffic.busy_gates):
+            for lot in gate.lots:
+                lot.ticks += 1
+            gate.lag_ticks, was_overdue = max(gate.lag_ticks - 1, 0), gate.is_overdue
+            if not gate.lag_ticks:
+                self._lagging.pop(gate, None)
+            self._review(gate)
+            if gate.is_overdue and not was_overdue:
+                overdue.append(gate)
+        return overdue
+
+    def forget(self, gate: Gate) -> None:
+        self.empty(gate, is_safe=False)
+        self._lagging.pop(gate, None)
+
+    def _end(self, lot: Lot, *, is_safe: bool) -> None:
+        self._traffic.leave_gate(lot.pieces, is_safe=is_safe)
+        for kind, numbers in lot.digests if is_safe else ():
+            kind.let_out(numbers)
+        if lot.on_outcome:
+            lot.on_outcome(is_safe)
+
+    def _review(self, gate: Gate) -> None:
+        is_overdue = bool(gate.lots) and gate.lots[0].ticks >= OVERDUE_TICKS + 2 * gate.lag_ticks
+        if not (gate.lots or gate.unstamped):
+            self._traffic.busy_gates.pop(gate, None)
+        if is_overdue != gate.is_overdue:
+            gate.is_overdue = is_overdue
+            self._stirred.update(dict.fromkeys(gate.runs))
+        for run in gate.runs:
+            if run.is_open and not (run.has_input or run.gated_packets):
+                self._stirred[run] = None
+        is_slow = sum(lot.exported_bytes for lot in gate.lots) > gate.bytes_per_s * _LONGEST_BACKLOG_S
+        if is_slow != gate.is_slow:
+            gate.is_slow = is_slow
+            self._set_rules(gate)
+
+    def _set_rules(self, gate: Gate) -> None:
+        for run in gate.runs:
+            if run.is_open:
+                self._traffic.open(run)

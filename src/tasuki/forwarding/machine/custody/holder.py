@@ -1,0 +1,393 @@
+"""What one of a segment's two holders may do with its registers, in one generation.
+
+`terms.py` has the invariant. A holder keeps it by four rules:
+
+1. It begins only on a *base*: cells of this generation, or those that conclude all earlier ones.
+2. In a paired round only one holder runs packets, behind its gate. That is the one which began the round,
+   until the owner *yields* to a standby that has all its writes.
+3. It goes on alone only with the arbiter's vote for its own round.
+4. It stops as soon as it hears of a later term, and sends no receipt once it is over.
+
+Which routes are thought broken decides only who asks for the vote, and whether packets are held or buffered.
+
+Meters' buckets and stashes are not worth stopping a packet for. A segment with nothing else has no gate and
+needs no vote, so both its holders may run for a while.
+"""
+
+import enum
+from collections.abc import Callable, Iterator, Mapping, Sequence
+
+from tasuki.forwarding.machine.custody.copies import Copy
+from tasuki.forwarding.machine.custody.gates import Gates
+from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
+from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
+from tasuki.forwarding.messages import Order, Pair, Receipt, Update
+from tasuki.forwarding.terms import UNUSED, Conclusion, ReplicaSet, Stamp, Standing, Vote, concluded
+
+
+class Role(enum.Enum):
+    WAITING = "it has no base yet"
+    RUNNING = "it runs packets behind its gate"
+    FOLLOWING = "it applies the other holder's writes, and sends receipts"
+    ALONE = "it runs packets with its gate open"
+    BEHIND = "the other holder, or a later generation, has gone on without it"
+    OVER = "it will never run a packet or send a receipt again"
+
+
+MOVES: Mapping[Role, frozenset[Role]] = {
+    Role.WAITING: frozenset({Role.RUNNING, Role.FOLLOWING, Role.ALONE, Role.BEHIND, Role.OVER}),
+    Role.RUNNING: frozenset({Role.FOLLOWING, Role.ALONE, Role.BEHIND, Role.OVER}),
+    Role.FOLLOWING: frozenset({Role.RUNNING, Role.ALONE, Role.BEHIND, Role.OVER}),
+    Role.ALONE: frozenset({Role.RUNNING, Role.FOLLOWING, Role.BEHIND, Role.OVER}),
+    Role.BEHIND: frozenset({Role.FOLLOWING, Role.ALONE, Role.OVER}),
+    Role.OVER: frozenset(),
+}
+"""Only a holder that needs no vote goes from `BEHIND` to `ALONE`, or from `ALONE` to `FOLLOWING`."""
+
+_PAIRED = (Role.WAITING, Role.RUNNING, Role.FOLLOWING)
+
+
+class Holder:
+    """`ends` lead to the other holder, the route of the writes first. `sources` may bring it a base.
+
+    A standby with no `runs` only keeps the cells. Every method that changes anything expects all packets
+    that have run to have been published.
+    """
+
+    def __init__(
+        self,
+        node: str,
+        generation: Generation,
+        *,
+        is_owner: bool,
+        copies: Sequence[Copy],
+        runs: Sequence[Vertex],
+        ends: Sequence[End],
+        sources: Sequence[End],
+        gates: Gates,
+        transfers: Transfers,
+    ) -> None:
+        self.generation, self.is_owner = generation, is_owner
+        self.copies, self.runs, self.ends, self.sources = copies, runs, ends, sources
+        self.role = Role.WAITING
+        self.has_base = False
+        self.vote = Vote()
+        self.receipt = UNUSED
+        self._node, self._gates, self._transfers = node, gates, transfers
+        self._needs_votes = any(copy.is_the_tenants for copy in copies)
+        self.gate = Gate(list(runs), ends[0].bytes_per_s) if self._needs_votes and ends and runs else None
+        self._round = 0
+        self._written = UNUSED
+        self._was_alone = False
+        self._yielded_at: Stamp | None = None
+        self._closed_at: Stamp | None = None
+        self._unreceipted: list[list[Update]] = []
+        self._route: tuple[End, int] | None = None  # The one in use, and how often it had been repaired.
+        self._receipted = UNUSED
+
+    # What it knows
+
+    @property
+    def stamp(self) -> Stamp:
+        return min(copy.stamp for copy in self.copies)
+
+    @property
+    def is_running(self) -> bool:
+        return self.role in (Role.RUNNING, Role.ALONE)
+
+    @property
+    def awaits_first_receipt(self) -> bool:
+        return self.role is Role.RUNNING and self.gate is not None and self.receipt.term != self.stamp.term
+
+    @property
+    def end_in_use(self) -> End | None:
+        return next((end for end in self.ends if not end.is_broken), None)
+
+    @property
+    def is_replaced(self) -> bool:
+        """Whether a later generation has begun."""
+        return self._newest.generation > self.generation.number
+
+    @property
+    def standing(self) -> Standing:
+        is_decisive = self._has_won or self._has_the_last_word or not self._needs_votes
+        return Standing(self._round, self.is_running, self.role is Role.OVER, is_decisive)
+
+    @property
+    def pair(self) -> Pair:
+        """What the other holder and the arbiter are to know."""
+        return Pair(
+            round=self._round,
+            has_base=self.has_base,
+            asks=self.asks,
+            was_alone=self._insists,
+            wants_to_run=self.role is Role.FOLLOWING and any(run.held for run in self.runs),
+            yielded_at=self._yielded_at,
+            closed_at=self._closed_at,
+            is_stuck=self.role is Role.OVER or self._waits_in_vain,
+        )
+
+    @property
+    def duty(self) -> Duty:
+        """What is to become of its packets now."""
+        if self.role is Role.ALONE:
+            return Duty.RUN
+        if self.is_replaced or self._waits_in_vain or any(pair.is_stuck for pair in self._partners()):
+            return Duty.BUFFER
+        if self.role is Role.WAITING:
+            return Duty.HOLD
+        if self.end_in_use is None:
+            return Duty.HOLD if self._awaits_a_vote or not self._needs_votes else Duty.BUFFER
+        if self.role is Role.RUNNING:
+            return Duty.RUN
+        if self.is_owner:
+            return Duty.PASS
+        return Duty.BUFFER if self.role is Role.BEHIND and self.generation.superseded else Duty.HOLD
+
+    @property
+    def _newest(self) -> Stamp:
+        offered = (stamp for end in self.ends for stamp in end.offered.values())
+        return max(*(copy.stamp for copy in self.copies), *offered, UNUSED)
+
+    def _partners(self) -> Iterator[Pair]:
+        """Yield the other holder's last word on each route that works."""
+        return (end.peer.pair for end in self.ends if end.peer and end.peer.pair and not end.is_broken)
+
+    @property
+    def _partner_closed_at(self) -> Stamp | None:
+        words = (end.peer.pair for end in self.ends if end.peer)
+        return next((pair.closed_at for pair in words if pair and pair.closed_at), None)
+
+    @property
+    def _has_won(self) -> bool:
+        has_no_standby = self.is_owner and not self.ends
+        return has_no_standby or (self.vote.round, self.vote.winner) == (self._round, self._node)
+
+    @property
+    def _has_the_last_word(self) -> bool:
+        """Whether both holders have closed, and this one has all that the other has written."""
+        last = self._partner_closed_at
+        if last is None or self._closed_at is None:
+            return False
+        return last.generation < self.generation.number or last <= self.stamp
+
+    @property
+    def _insists(self) -> bool:
+        """Whether a new standby is slow to catch up. To go on without it risks no more than before."""
+        is_first = self.receipt.generation < self.generation.number
+        return self._was_alone and is_first and self.gate is not None and self.gate.is_overdue
+
+    @property
+    def asks(self) -> bool:
+        """A standby that cannot run packets asks only to conclude the generation, or it would stop them."""
+        has_a_use = bool(self.runs) or self.generation.superseded
+        is_undecided = self.role in _PAIRED or (self.role is Role.OVER and not self.standing.is_decisive)
+        may_ask = self._needs_votes and has_a_use and self.generation.awake and is_undecided
+        return may_ask and (self.end_in_use is None or self._insists)
+
+    @property
+    def _awaits_a_vote(self) -> bool:
+        is_undecided = self.asks and self.vote.round < self._round
+        return is_undecided and any(end.reach is Reach.ARBITER for end in self.ends)
+
+    # The base
+
+    def _judge(self, copy: Copy) -> Conclusion:
+        """Judge all earlier generations of one register."""
+        heard = [end.peer for end in self.sources if end.peer and copy.id in end.copies]
+        heard = [status for status in heard if status.offers[copy.id].stamp <= copy.stamp]
+        if any(status.pair and status.pair.has_base for status in heard):
+            return Conclusion.WHOLE
+        known = {status.sender: status.offers[copy.id].standings for status in heard}
+        known[self._node] = copy.standings
+
+        def judge(replicas: ReplicaSet) -> Conclusion:
+            number = replicas.generation
+            holders = (each for each in replicas.switches if number in known.get(each, ()))
+            return concluded(replicas, {holder: known[holder][number] for holder in holders})
+
+        earlier = self.generation.routes.earlier_holders.get(copy.id, ())
+        verdicts = (judge(each) for each in earlier if each.generation >= copy.stamp.generation)
+        verdict = min(verdicts, default=Conclusion.WHOLE)
+        if copy.is_the_tenants or (verdict is Conclusion.OPEN and self._expects_more_of(copy)):
+            return verdict
+        return Conclusion.WHOLE
+
+    def _expects_more_of(self, copy: Copy) -> bool:
+        """Say whether an earlier holder that is in touch has yet to finish, or to send its cells."""
+        number = self.generation.number
+        standings = [copy.standings]
+        for end in self.sources:
+            if end.is_broken or copy.id not in end.copies:
+                continue
+            if end.peer is None or end.lacks(copy.id):
+                return True
+            standings.append(dict(end.peer.offers[copy.id].standings))
+        earlier = {each.generation for each in self.generation.routes.earlier_holders.get(copy.id, ())}
+        return any(n in earlier and n < number and not row[n].is_over for row in standings for n in row)
+
+    @property
+    def _waits_in_vain(self) -> bool:
+        """Whether only a repair of its routes, or the leader, can give it a base."""
+        if self.role is not Role.WAITING or not self.generation.awake:
+            return False
+        if not self.is_owner and self.end_in_use:
+            return False
+        missing = (copy for copy in self.copies if self._judge(copy) is Conclusion.OPEN)
+        return not all(map(self._expects_more_of, missing))
+
+    def _look_for_a_base(self) -> None:
+        verdicts = {copy: self._judge(copy) for copy in self.copies}
+        if Conclusion.OPEN not in verdicts.values():
+            self.has_base = True
+            for copy in (each for each in verdicts if verdicts[each] is Conclusion.RECOVERED):
+                copy.recovered_in = self.generation.number
+
+    # Moves
+
+    def review(self) -> None:
+        """Make each move that is due."""
+        if self.role is not Role.OVER:
+            self._follow_other_writers()
+            self._follow_routes()
+            if self.generation.awake:
+                self._begin()
+                self._change_places()
+                self._finish()
+        for copy in self.copies:
+            copy.standings[self.generation.number] = self.standing
+
+    def resign(self) -> None:
+        """End at once, since the generation is being removed."""
+        self._become(Role.OVER)
+        if self.gate:
+            self._gates.forget(self.gate)
+        self.review()
+
+    def _become(self, role: Role) -> None:
+        if role is not self.role and role not in MOVES[self.role]:
+            raise RuntimeError(f"A holder cannot go from {self.role.name} to {role.name}.")
+        self.role = role
+        if role in (Role.ALONE, Role.BEHIND, Role.OVER):
+            self._unreceipted.clear()
+            if self.gate:
+                self._gates.empty(self.gate, is_safe=role is Role.ALONE)
+        if self.gate:
+            self._gates.set_open(self.gate, is_open=role is Role.ALONE)
+
+    def _follow_other_writers(self) -> None:
+        own, newest, number = self.stamp, self._newest, self.generation.number
+        self.has_base |= own.generation >= number
+        if newest.term > max(own.term, (number, 0)) or own.generation > number:
+            self._become(Role.BEHIND)
+        elif own.generation == number and own != self._written:
+            self.take_receipt(own)  # Whoever wrote this had all before it.
+            self._become(Role.BEHIND if own.is_of_a_lone_holder else Role.FOLLOWING)
+            self._round = self._round if own.is_of_a_lone_holder else own.round
+
+    def _follow_routes(self) -> None:
+        """Repeat what a broken route may have lost."""
+        end = self.end_in_use
+        if end and self._route != (end, end.repairs):
+            self._route, self._receipted = (end, end.repairs), UNUSED
+            for updates in self._unreceipted:
+                end.write(updates)
+        self.send_receipt()
+
+    def _begin(self) -> None:
+        if self.role is not Role.WAITING:
+            return
+        self._look_for_a_base()
+        if self.has_base and self.is_owner and not self._has_won:
+            self._was_alone = all(copy.stamp.is_of_a_lone_holder for copy in self.copies)
+            self._start_running(Role.RUNNING, Stamp(self.generation.number, 0, 0))
+        elif self.has_base:
+            self._become(Role.FOLLOWING)
+
+    def _change_places(self) -> None:
+        number, own = self.generation.number, self.stamp
+        pairs = [pair for pair in self._partners() if pair.round == self._round]
+        if not self.runs or not self.has_base or self.is_replaced:
+            return
+        if self._has_won and self.role in (Role.RUNNING, Role.FOLLOWING):
+            self._start_running(Role.ALONE, Stamp(number, self._round + 1, 0))
+        elif self._takes_over_without_a_vote:
+            # If both do, the standby's round is the later one, since the owner can pass its packets on.
+            last = self._newest.round if self._newest.generation == number else 0
+            self._start_running(Role.ALONE, Stamp(number, (last + 1 | 1) + 2 * (not self.is_owner), 0))
+        elif self.role is Role.ALONE:
+            if self.receipt.term == own.term and self.end_in_use and not self.generation.superseded:
+                self._round = own.round + 1
+                self._start_running(Role.RUNNING, Stamp(number, self._round, 0))
+        elif self.role is Role.RUNNING and self.is_owner and any(pair.wants_to_run for pair in pairs):
+            self._yielded_at = own
+            self._become(Role.FOLLOWING)
+        elif self.role is Role.FOLLOWING and any(pair.yielded_at == own for pair in pairs):
+            self._start_running(Role.RUNNING, own._replace(serial=own.serial + 1))
+
+    @property
+    def _takes_over_without_a_vote(self) -> bool:
+        if self._needs_votes or self.end_in_use or self.role is Role.ALONE:
+            return False
+        return self.role is Role.RUNNING or any(run.held for run in self.runs)
+
+    def _start_running(self, role: Role, stamp: Stamp) -> None:
+        self._become(role)
+        if (runner := self.runs[0].runner) and hasattr(runner, "take_up_registers"):  # TEMP
+            runner.take_up_registers()
+        self._publish(stamp, {}, None)
+
+    def _finish(self) -> None:
+        """End a superseded holder once neither it nor the other can have another packet to run."""
+        if not self.generation.superseded:
+            return
+        if self.gate and self.duty is Duty.BUFFER:
+            self._gates.empty(self.gate, is_safe=False)
+        if not all(run.closed for run in self.runs):
+            return
+        self._closed_at = self._closed_at or max(copy.stamp for copy in self.copies)
+        is_cut_off = self.end_in_use is None and not self._awaits_a_vote
+        if self.role is Role.ALONE or self._partner_closed_at or is_cut_off or self.is_replaced:
+            self._become(Role.OVER)
+
+    # Writes and receipts
+
+    def publish(
+        self, orders: Mapping[str, Order] = {}, on_outcome: Callable[[bool], None] | None = None
+    ) -> None:
+        """Stamp and send what packets and `orders` have written. Reads raise the stamp too.
+
+        `on_outcome` is told in time whether the cells, as they are now, will outlast this node.
+        """
+        self._publish(self._written._replace(serial=self._written.serial + 1), orders, on_outcome)
+
+    def _publish(
+        self, stamp: Stamp, orders: Mapping[str, Order], on_outcome: Callable[[bool], None] | None
+    ) -> None:
+        self._written = stamp
+        updates = [
+            copy.advance(stamp, (orders[copy.id],) if copy.id in orders else ()) for copy in self.copies
+        ]
+        if end := self.end_in_use:
+            end.write(updates)
+        if self.role is Role.RUNNING:
+            self._unreceipted.append(updates)
+        self._transfers.feed_later_holders(updates, self.generation.number)
+        if self.gate and not self.gate.is_open:
+            self._gates.add_lot(self.gate, stamp, sum(len(each.cells) for each in updates), on_outcome)
+        elif on_outcome:
+            on_outcome(True)
+
+    def send_receipt(self) -> None:
+        own, end = self.stamp, self.end_in_use
+        is_due = own.generation == self.generation.number and own > self._receipted
+        if is_due and end and self.role in (Role.FOLLOWING, Role.BEHIND):
+            self._receipted = own
+            end.send(Receipt(0, own.generation, end.goes_back, own))
+
+    def take_receipt(self, stamp: Stamp) -> None:
+        self.receipt = max(self.receipt, stamp)
+        while self._unreceipted and self._unreceipted[0][0].stamp <= stamp:
+            self._unreceipted.pop(0)
+        if self.gate:
+            self._gates.let_out(self.gate, stamp)

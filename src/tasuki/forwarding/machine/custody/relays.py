@@ -1,0 +1,80 @@
+"""Carries messages both ways along a stream, and casts the arbiter's vote.
+
+A *stream* is a route between two nodes that have cells. Its messages need no open edge: each names its
+generation, whose number is never reused, and a node that has restarted never holds that generation again.
+They are lost only when a session ends. The nodes on both sides of it then send `Broken` to their ends of the
+stream, which ask again until they hear from each other.
+"""
+
+from msgspec.structs import replace
+
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Broken, Grant, Status, StreamMessage
+from tasuki.forwarding.terms import Vote
+
+Address = tuple[str, int, bool]
+"""The neighbour that a message comes from, its tag, and whether it goes back."""
+
+
+class Station:
+    """One entry of a stream."""
+
+    def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
+        self.vertex = vertex
+        self.generation = vertex.generation
+        self._traffic = traffic
+        # By whether a message goes back: the neighbour that it goes to, and the tag of the edge between.
+        self._ways: dict[bool, tuple[str, int]] = {}
+        for source in vertex.entry.sources:
+            self._ways[True] = source, vertex.tag
+        for hop in vertex.hops():
+            self._ways[False] = hop.node, self.generation.routes.first_tags[hop.node] + hop.entry
+
+    def addresses(self) -> list[Address]:
+        return [(neighbour, tag, not goes_back) for goes_back, (neighbour, tag) in self._ways.items()]
+
+    def send(self, message: StreamMessage) -> None:
+        neighbour, tag = self._ways[message.goes_back]
+        self._traffic.send(neighbour, replace(message, tag=tag))
+
+
+class Relay(Station):
+    def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
+        super().__init__(vertex, traffic)
+        self._told: set[bool] = set()
+
+    def take(self, message: StreamMessage) -> None:
+        if not isinstance(message, Broken):
+            self._told.clear()
+        self.send(message)
+
+    def lose(self, broken: Broken) -> None:
+        """Report a dead link once. Between two dead links, each failed dial would otherwise cause another."""
+        if broken.goes_back not in self._told:
+            self._told.add(broken.goes_back)
+            self.take(broken)
+
+
+class Voter(Relay):
+    """The arbiter. It lets one holder go on alone in each round, which is all that safety needs.
+
+    It does so only if it has lost the other holder too, so that it never chooses the one that is cut off.
+    """
+
+    def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
+        super().__init__(vertex, traffic)
+        self.vote = Vote()
+        self._has_lost = {False: False, True: False}  # By whether that holder's messages go back.
+
+    def take(self, message: StreamMessage) -> None:
+        self._has_lost[message.goes_back] = isinstance(message, Broken)
+        if isinstance(message, Broken):
+            message = replace(message, is_past_the_arbiter=True)
+        elif isinstance(message, Status) and message.pair:
+            pair, back = message.pair, not message.goes_back
+            if pair.asks and pair.round > self.vote.round and (pair.was_alone or self._has_lost[back]):
+                self.vote = Vote(pair.round, message.sender)
+            if pair.round <= self.vote.round and (pair.asks or message.sender == self.vote.winner):
+                self.send(Grant(0, message.generation, back, self.vote))
+        super().take(message)
