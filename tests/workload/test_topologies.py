@@ -1,5 +1,7 @@
 """Fabrics made by `tasuki fabric clos` and `tasuki fabric import`."""
 
+import json
+
 import pytest
 from typer.testing import CliRunner
 
@@ -68,6 +70,54 @@ def test_graphml_keeps_speeds_and_tells_equal_labels_apart(tmp_path):
     assert len(fabric.endpoints) == 3
 
 
+@pytest.mark.parametrize(
+    "topology",
+    [
+        {
+            "hosts": {"h1": {"ip": "10.0.1.1/24"}, "h2": {}},
+            "switches": {"s1": {"runtime_json": "s1-runtime.json"}, "s2": {}, "s3": {}},
+            "links": [["h1", "s1-p1"], ["s3-p1", "h2"], ["s1-p2", "s2-p1", "0", 0.5], ["s2-p2", "s3-p2", 5]],
+        },
+        {
+            "hosts": ["h1", "h2"],
+            "switches": {"s1": {}, "s2": {}, "s3": {}},
+            "links": [["h1", "s1"], ["s3", "h2"], ["s1", "s2", "0", 0.5], ["s2", "s3"]],
+        },
+        {
+            "p4_src": "router.p4",
+            "topology": {
+                "default": {"bw": 0.5},
+                "hosts": {"h1": {}, "h2": {}},
+                "switches": {"s1": {"cli_input": "s1.txt"}, "s3": {}},
+                "routers": {"s2": {}},
+                "links": [
+                    ["h1", "s1"],
+                    ["s3", "h2"],
+                    ["s1", "s2"],
+                    ["s2", "s3", {"bw": 100, "delay": "1ms"}],
+                ],
+            },
+        },
+        {
+            "nodes": [{"id": "h1", "isHost": True}, {"id": "h2", "isHost": True}]
+            + [{"id": name, "isSwitch": True} for name in ("s1", "s2", "s3", "sw-cpu")],
+            "links": [
+                {"source": a, "target": b, "bw": 0.5 if b == "s2" else None}
+                for a, b in (("h1", "s1"), ("h2", "s3"), ("s1", "s2"), ("s2", "s3"), ("s1", "sw-cpu"))
+            ],
+        },
+    ],
+    ids=["tutorials", "older tutorials", "p4-utils", "saved by p4-utils"],
+)
+def test_a_mininet_topology_keeps_its_hosts_links_and_speeds(tmp_path, topology):
+    (tmp_path / "topology.json").write_text(json.dumps(topology))
+    fabric = made("import", tmp_path / "topology.json", "--mbps", 100)
+    assert set(fabric.links) == {Link("s1", "s2", 0.5), Link("s2", "s3", 100)}
+    assert {name: e.switches for name, e in fabric.endpoints.items()} == {"h1": ("s1",), "h2": ("s3",)}
+    with pytest.raises(InputError, match="tasuki fabric import"):
+        load_fabric(topology)
+
+
 def test_topohub_gives_each_city_a_rack():
     fabric = made("import", "topohub:topozoo/Abilene")
     assert (len(fabric.switches), len(fabric.links)) == (11, 14)
@@ -78,7 +128,12 @@ def test_topohub_gives_each_city_a_rack():
     ("name", "text", "complaint"),
     [
         ("a.graphml", "<graphml><graph", "a.graphml is not GraphML"),
-        ("a.yml", "name: lab", "a.yml has no containerlab `topology`"),
+        ("a.yml", "name: lab", "a.yml has no `topology` of containerlab"),
+        (
+            "a.json",
+            '{"hosts": [], "switches": ["s1"], "links": [["s1-p1", "s2-p1"]]}',
+            r"links.0.: .*switch 's2'",
+        ),
         ("a.yml", "topology: {nodes: {h: {kind: linux}}}", "fabric.switches"),
     ],
 )

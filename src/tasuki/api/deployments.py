@@ -34,8 +34,8 @@ class DeploymentRequest(Input):
     name: str | None = None
     program: dict[str, Any]
     """What p4c-bm2-ss wrote, for v1model."""
-    entries: dict[str, Any] | None = None
-    """The P4 tutorials' runtime file: `{"table_entries": [...]}`."""
+    entries: dict[str, Any] | str | None = None
+    """The P4 tutorials' runtime file, `{"table_entries": [...]}`, or simple_switch_CLI commands as text."""
     # Gains an edit that loses no write, and shares the log of writes instead of copying it. No gain in time
     # was measured. It is off so that a file says all that a version holds. Turn it on where entries are
     # written at run time. See journal/one-revision-for-each-packet.md.
@@ -49,8 +49,8 @@ class DeploymentRequest(Input):
     """Of one packet through the program. It is 2 for one that resubmits, recirculates or clones in egress."""
     cpu_port: int | None = Field(default=None, ge=0, lt=511)
     """The port number by which the program reaches its controller."""
-    p4info: str | None = None
-    """The program's P4Info, as the text that p4c wrote. Without one, it is derived."""
+    p4info: str | dict[str, Any] | None = None
+    """As p4c wrote it: its text or JSON, or `base64:` and its binary. Without one, it is derived."""
     cookie: int | None = Field(default=None, ge=0, lt=1 << 64)
     """What P4Runtime gives as the pipeline's cookie."""
 

@@ -13,7 +13,10 @@ if TYPE_CHECKING:
     from tasuki import api
     from tasuki.cli.remote.session import Session
     from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.fabric import Fabric
 
+LINK_MBPS = 1000
+"""Of a link for which nobody gives a capacity."""
 PANEL = "Run a cluster"
 
 app = typer.Typer()
@@ -78,7 +81,6 @@ def up(
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.service import Conduct
     from tasuki.cluster.up import Choices, rehearse_taking_over, up_again, up_alone, up_as
-    from tasuki.fabric import load_fabric
     from tasuki.logs import configure_logging
     from tasuki.software import THIS_SOFTWARE
 
@@ -97,7 +99,7 @@ def up(
     elif take_over:
         up_again(folder, conduct)
     elif fabric and not (cluster or machine):
-        up_alone(load_fabric(fabric.read_bytes()), folder, conduct, choices)
+        up_alone(_read_fabric(fabric), folder, conduct, choices)
     elif cluster and machine and not fabric and choices == Choices():
         up_as(machine, Blueprint.read(cluster), folder, conduct)
     else:
@@ -202,11 +204,10 @@ def init(
     """
     from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY
     from tasuki.cluster.layout.machines import draft_cluster
-    from tasuki.fabric import load_fabric
 
     _require_absent(out)
     blueprint = draft_cluster(
-        load_fabric(fabric.read_bytes()),
+        _read_fabric(fabric),
         _hosts(machine),
         control_hosts=_hosts(control_machine or []),
         first_port=first_port,
@@ -333,6 +334,18 @@ def _require_absent(out: Path) -> None:
 
     if out.exists():
         raise ConflictError(f"{out} exists, and a cluster may depend on its secrets. Remove it first.")
+
+
+def _read_fabric(file: Path) -> "Fabric":
+    """Another tool's topology is taken as `tasuki fabric import` would write it with no options."""
+    from tasuki.fabric import is_foreign_topology, load_fabric, parse_document
+
+    document = parse_document(file.read_bytes(), "The fabric")
+    if not is_foreign_topology(document):
+        return load_fabric(document)
+    from tasuki.workload import RMT, read_topology
+
+    return read_topology(str(file)).to_fabric(RMT, LINK_MBPS)
 
 
 def _hosts(options: list[str]) -> dict[str, str]:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tasuki.cli.cluster import PANEL
+from tasuki.cli.cluster import LINK_MBPS, PANEL
 from tasuki.cli.remote.hardware import fabric_app
 
 if TYPE_CHECKING:
@@ -65,7 +65,7 @@ def clos(
     racks: Annotated[int, typer.Option(min=1, help="In each pod. A rack has two leaves.")] = 2,
     planes: Annotated[int, typer.Option(min=1, help="Each has one aggregation switch in every pod.")] = 2,
     spines: Annotated[int, typer.Option(min=1, help="In each plane.")] = 4,
-    mbps: Mbps = 1000,
+    mbps: Mbps = LINK_MBPS,
     stages: Stages = 12,
     reprogram_ms: ReprogramMs = 1000,
     out: Out = None,
@@ -84,8 +84,11 @@ def clos(
 
 @fabric_app.command("import")
 def import_topology(
-    source: Annotated[str, typer.Argument(help="A containerlab file, a .graphml file, or topohub:KEY.")],
-    mbps: Mbps = 1000,
+    source: Annotated[
+        str,
+        typer.Argument(help="A file of the P4 tutorials, p4-utils or containerlab, GraphML, or topohub:KEY."),
+    ],
+    mbps: Mbps = LINK_MBPS,
     stages: Stages = 12,
     reprogram_ms: ReprogramMs = 1000,
     out: Out = None,
@@ -97,6 +100,7 @@ def import_topology(
     the `role` host, and an edge its `mbps` or `LinkSpeedRaw`.
 
     Examples:
+      tasuki fabric import pod-topo/topology.json --out fabric.json
       tasuki fabric import lab.clab.yml --out fabric.json
       tasuki fabric import topohub:topozoo/Abilene --out abilene.json
     """

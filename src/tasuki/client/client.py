@@ -97,6 +97,11 @@ class Client:
         query = {"with_kept_settings": "true"} if with_kept_settings else {}
         return self._transport.send(Request("GET", path, SOLVE_TIMEOUT_S, None, query))
 
+    def program_json(self, name: str) -> bytes:
+        """Return what p4c wrote for the latest version."""
+        document = self.document(name, self.versions(name)[-1].number)
+        return bytes(msgspec.json.decode(document, type=dict[str, msgspec.Raw])["program"])
+
     def restore(self, name: str, version: int, *, base_version: int | None = None) -> api.Acknowledgement:
         path, query = (
             _path("deployments", name, "versions", str(version), "restore"),

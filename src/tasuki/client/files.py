@@ -1,6 +1,6 @@
 """A deployment file, with the files that it points to, as the body of one request."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -8,8 +8,16 @@ import msgspec
 
 from tasuki.errors import InputError
 from tasuki.fabric import parse_document
-from tasuki.p4c import compile_p4
+from tasuki.inputs import (
+    are_commands,
+    inline_deployment,
+    name_of,
+    plain_entries,
+    read_file,
+    rows_from_commands,
+)
 
+_ROWS = "table_entries"
 _P4INFO_ADVICE = "Run `tasuki init` on the program to write one, and name this file there as `p4info`."
 
 
@@ -23,18 +31,8 @@ def read_deployment(path: Path, *, name: str | None = None) -> tuple[str, bytes]
         raise _not_a_deployment(path, "a file of entries", "Name it there as `entries`.")
     if "pkgInfo" in keys or "pkg_info" in keys:
         raise _not_a_deployment(path, "a P4Info", _P4INFO_ADVICE)
-    for key in ("program", "entries"):
-        if isinstance(pointer := keys.get(key), str):
-            keys[key] = read_part(path.parent / pointer)
-    if isinstance(p4info := keys.get("p4info"), str) and "{" not in p4info:  # No P4Info lacks a brace.
-        keys["p4info"] = _read(path.parent / p4info).decode(errors="replace")
-    keys["name"] = name = name or str(keys.get("name", path.stem))
-    return name, msgspec.json.encode(keys)
-
-
-def read_part(path: Path) -> Mapping[str, Any]:
-    """Read a program or its entries. P4 source is compiled."""
-    return compile_p4(path) if path.suffix == ".p4" else _read_object(path)
+    keys["name"] = name = name or name_of(keys, path)
+    return name, inline_deployment(keys, path)
 
 
 def _check_is_deployment_file(path: Path) -> None:
@@ -49,22 +47,24 @@ def _not_a_deployment(path: Path, what: str, advice: str) -> InputError:
 
 
 def _read_object(path: Path) -> Mapping[str, Any]:
-    return parse_document(_read(path), str(path))
+    return parse_document(read_file(path), str(path))
 
 
-def _read(path: Path) -> bytes:
+def read_rows(path: Path, program: Callable[[], bytes]) -> tuple[list[dict[str, Any]], list[str]]:
+    """Return the rows of a runtime file or a file of commands, and the keys of its entries that are no rows.
+
+    `program` gives p4c's JSON, which only commands need.
+    """
+    if are_commands(text := read_file(path), path):
+        entries = rows_from_commands(text, program(), str(path))
+    else:
+        entries = parse_document(text, str(path))
+    others = [key for key in map(str, entries) if key.endswith("_entries") and key != _ROWS and entries[key]]
+    rows = plain_entries({_ROWS: entries.get(_ROWS)}).get(_ROWS)
     try:
-        return path.read_bytes()
-    except OSError as error:
-        raise InputError(f"{path} cannot be read: {error.strerror}.") from None
-
-
-def read_rows(path: Path) -> list[dict[str, Any]]:
-    """Return the `table_entries` of a runtime file."""
-    try:
-        return msgspec.convert(_read_object(path).get("table_entries"), list[dict[str, Any]])
+        return msgspec.convert(rows, list[dict[str, Any]]), others
     except msgspec.ValidationError:
-        raise InputError(f"{path} must have a list of rows under `table_entries`.") from None
+        raise InputError(f"{path} must have a list of rows under `{_ROWS}`.") from None
 
 
 def read_switches(path: Path) -> list[str]:

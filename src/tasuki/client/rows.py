@@ -7,7 +7,7 @@ from typing import Any
 
 from tasuki import api
 from tasuki.errors import InputError
-from tasuki.p4.faults import unknown
+from tasuki.p4.faults import names_ending_in, unknown
 
 _MOST_LISTED = 24
 _SEPARATORS = {"lpm": "/", "ternary": "&&&", "range": ".."}
@@ -19,7 +19,7 @@ _NO_ADDRESS_NAME = re.compile(r"port|time|count|index|hash|label|(_|\b)id$", re.
 
 def resolve(wanted: str, names: Collection[str], kind: str) -> str:
     """Return the one name that is `wanted`, or that ends in it after a dot."""
-    found = [wanted] if wanted in names else [name for name in names if name.endswith(f".{wanted}")]
+    found = names_ending_in(wanted, names)
     if len(found) > 1:
         raise InputError(f"The {kind} {wanted!r} could be any of {', '.join(found)}.")
     if not found:
@@ -27,6 +27,12 @@ def resolve(wanted: str, names: Collection[str], kind: str) -> str:
         complaint = f"T{str(unknown(kind, wanted, names))[1:]}"
         raise InputError(complaint if complaint.endswith("?") else complaint + choices)
     return found[0]
+
+
+def with_full_table_name(row: api.Row, tables: Collection[str]) -> api.Row:
+    """A file may name a table by its alias. The server reports a name that fits none, or several."""
+    found = names_ending_in(str(row.get("table")), tables)
+    return row | {"table": found[0]} if len(found) == 1 else row
 
 
 def parse_row(table: api.TableSummary, words: Iterable[str]) -> api.Row:

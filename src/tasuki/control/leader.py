@@ -23,7 +23,7 @@ from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
 from tasuki.control.former_hosts import FormerHosts
 from tasuki.control.repeats import Compilations, KeptCompilations, SharedAnswers
-from tasuki.control.request import Request, read_request
+from tasuki.control.request import Request, read_request, read_sent_request
 from tasuki.control.saving import Checkpoints, read_cells
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
@@ -276,6 +276,11 @@ class Leader:
     async def read(self, name: str, body: bytes, tenant: str | None) -> Document:
         """Parse a deployment's document in a worker, where it can harm only its sender's share."""
         return Document(body, await self.workers.run(partial(read_request, name, body), tenant))
+
+    async def read_sent(self, name: str, body: bytes, tenant: str | None) -> Document:
+        """Parse a document that a user has just sent. It may have more forms than a stored one."""
+        request, plain = await self.workers.run(partial(read_sent_request, name, body), tenant)
+        return Document(plain or body, request)
 
     # The loop
 

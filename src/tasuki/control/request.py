@@ -16,6 +16,8 @@ from tasuki.addresses import host_and_port
 from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
+from tasuki.inputs import plain_request
+from tasuki.json_text import whole_if_possible
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -24,6 +26,7 @@ LARGEST_SERVICE_BYTES = 8 << 20
 
 _NO_ENTRIES = b'{"table_entries": []}'
 _decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_decode_value = msgspec.json.Decoder(float_hook=whole_if_possible).decode
 
 _IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
@@ -69,6 +72,12 @@ def read_request(name: str, body: bytes) -> Request:
     )
 
 
+def read_sent_request(name: str, body: bytes) -> tuple[Request, bytes | None]:
+    """Read a document that a user has just sent. Also return the body to store, unless that is the same."""
+    plain = plain_request(body)
+    return read_request(name, plain), None if plain is body else plain
+
+
 def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tuple[str | None, int | None]:
     try:
         text = msgspec.json.decode(p4info, type=str | None)
@@ -86,7 +95,7 @@ def _decode_service_keys(keys: dict[str, msgspec.Raw]) -> dict[str, Any]:
         raise InputError(
             f"Beside its program and entries, a deployment may have {LARGEST_SERVICE_BYTES >> 20} MiB."
         )
-    return {key: msgspec.json.decode(raw) for key, raw in keys.items()}
+    return {key: _decode_value(raw) for key, raw in keys.items()}
 
 
 def check_deliveries(service: Service, allowed_networks: Sequence[str], directory: Directory) -> None:

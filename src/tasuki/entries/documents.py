@@ -12,6 +12,7 @@ from tasuki.entries.items import Body, Kind, Space
 from tasuki.entries.schema import TOO_MANY_KEYS, CheckedUpdate, Schema
 from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
+from tasuki.json_text import reject_repeated_keys
 from tasuki.p4.faults import decode, find
 from tasuki.p4.limits import MAX_MATCH_WORDS
 
@@ -30,6 +31,7 @@ class _Write(msgspec.Struct, forbid_unknown_fields=True):
 def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
     """Read and check the body of a write. Raises `InputError` for the first row that is unsound."""
     write = decode(document, _Write)
+    reject_repeated_keys(document, "The write")
     sections = {Verb.DELETE: write.delete, Verb.INSERT: write.insert, Verb.MODIFY: write.modify}
     if sum(map(len, sections.values())) > MOST_UPDATES:
         raise InputError(f"A write may have {MOST_UPDATES} rows.")

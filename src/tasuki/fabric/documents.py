@@ -6,13 +6,13 @@ from collections.abc import Hashable, Iterable, Mapping
 from typing import Annotated, Any, TypeVar
 
 import msgspec
-import yaml
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
 from tasuki.fabric.service import MOST_PASSES, NO_VNI, Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
-from tasuki.fabric.yaml_scalars import load_yaml
+from tasuki.fabric.yaml_text import parse_yaml
+from tasuki.json_text import as_utf8, parse_json
 
 _DROP_PORT = 511
 _MOST = 1 << 31
@@ -98,22 +98,24 @@ _Shape = TypeVar("_Shape", bound=msgspec.Struct)
 
 def parse_document(text: bytes, what: str) -> Mapping[str, Any]:
     """Reads a JSON or YAML object. `what` names it in errors."""
-    try:
-        document = msgspec.json.decode(text)
-    except (ValueError, RecursionError) as error:
-        if text.lstrip().startswith((b"{", b"[")):
-            raise InputError(f"{what} is not valid JSON: {error}.") from error
-        try:
-            document = load_yaml(text)
-        except (yaml.YAMLError, ValueError, RecursionError) as yaml_error:
-            raise InputError(f"{what} is neither JSON nor YAML: {yaml_error}.") from yaml_error
+    text = as_utf8(text)
+    document = (parse_json if text.lstrip().startswith((b"{", b"[")) else parse_yaml)(text, what)
     if not isinstance(document, dict):
         raise InputError(f"{what} must be an object with keys.")
     return document
 
 
+def is_foreign_topology(keys: Mapping[str, Any]) -> bool:
+    """Says whether a document is a topology of the P4 tutorials, p4-utils or containerlab."""
+    return "models" not in keys and not keys.keys().isdisjoint(("hosts", "topology", "nodes"))
+
+
 def load_fabric(document: bytes | Mapping[str, Any]) -> Fabric:
     keys = parse_document(document, "The fabric") if isinstance(document, bytes) else document
+    if is_foreign_topology(keys):
+        raise InputError(
+            "The fabric is another tool's topology. Make a fabric of it with `tasuki fabric import FILE`."
+        )
     read = _convert(keys, _Fabric, "fabric")
     models = {name: SwitchModel(name, **msgspec.structs.asdict(model)) for name, model in read.models.items()}
     _reject_repeats([s.name for s in read.switches] + [e.name for e in read.endpoints], "fabric: the name")

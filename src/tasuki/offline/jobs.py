@@ -5,8 +5,11 @@ from dataclasses import dataclass
 from functools import lru_cache, partial
 from pathlib import Path
 
+import msgspec
+
 from tasuki.errors import TasukiError, UnsupportedError
-from tasuki.fabric import Reason, Refusal, parse_document
+from tasuki.fabric import Reason, Refusal
+from tasuki.inputs import read_entries, read_program
 from tasuki.offline.workload import Deployment, naming
 from tasuki.p4 import Entries, Omission, Program, find_omissions, load_entries, load_program
 from tasuki.p4.faults import Document
@@ -107,19 +110,18 @@ def _compile(job: Job) -> Compiled | Refusal | None:
 def _load(
     program_source: Path | bytes, entries_source: Path | bytes | None, without: tuple[str, ...]
 ) -> tuple[Program, Entries]:
-    document = _read_entries(entries_source)
-    program = load_program(_read(program_source), document, without=without, is_new=True)
+    text, document = _read(program_source, entries_source)
+    program = load_program(text, document, without=without, is_new=True)
     return program, load_entries(document, program)
 
 
 @lru_cache(maxsize=8)
 def _omissions(program_source: Path | bytes, entries_source: Path | bytes | None) -> tuple[Omission, ...]:
-    return find_omissions(_read(program_source), _read_entries(entries_source))
+    return find_omissions(*_read(program_source, entries_source))
 
 
-def _read_entries(source: Path | bytes | None) -> Document | None:
-    return None if source is None else parse_document(_read(source), "entries")
-
-
-def _read(source: Path | bytes) -> bytes:
-    return source.read_bytes() if isinstance(source, Path) else source
+@lru_cache(maxsize=1)
+def _read(program: Path | bytes, entries: Path | bytes | None) -> tuple[bytes, Document | None]:
+    text = read_program(program) if isinstance(program, Path) else program
+    given = msgspec.json.decode(entries) if isinstance(entries, bytes) else entries
+    return text, None if given is None else read_entries(given, text)

@@ -10,6 +10,7 @@ import msgspec
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Fabric, Service, load_fabric, load_service, parse_document
+from tasuki.inputs import name_of
 
 _SUFFIXES = (".json", ".yaml", ".yml")
 
@@ -99,13 +100,8 @@ def read_switch_set(file: Path) -> frozenset[str]:
 def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
     document = parse_document(file.read_bytes(), "it")
     service = load_service(document, fabric)
-    name = document.get("name", file.stem)
-    if (
-        not isinstance(name, str)
-        or name in ("", "..", "plan.json")
-        or Path(name).name != name
-        or "\0" in name
-    ):
+    name = name_of(document, file)
+    if name in ("..", "plan.json") or Path(name).name != name or "\0" in name:
         raise InputError(f"deployment.name: {name!r} cannot name a folder of the plan.")
     if (program := _source(document, "program", file.parent)) is None:
         raise InputError("deployment.program is missing.")
@@ -118,6 +114,8 @@ def _source(document: Mapping[str, Any], key: str, folder: Path) -> Path | bytes
             return None
         case dict(inline):
             return msgspec.json.encode(inline)
+        case str(commands) if key == "entries" and "\n" in commands:
+            return msgspec.json.encode(commands)
         case str(path) if "\0" not in path and (folder / path).is_file():
             return folder / path
         case other:

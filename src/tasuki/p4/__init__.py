@@ -126,6 +126,7 @@ from tasuki.p4.replication.stash import WHOLE_ENVELOPES
 from tasuki.p4.replication.unused import unused_rows, unused_tables
 from tasuki.p4.replication.usage import state_steered_by
 from tasuki.p4.runtime import (
+    EntriesFile,
     RowReader,
     WrittenRow,
     dump_default,
@@ -162,8 +163,12 @@ from tasuki.p4.statements import (
     rewrite_statement,
 )
 
+BINARY_P4INFO_PREFIX = "base64:"
+"""Begins a deployment's `p4info` that holds the binary form."""
+
 __all__ = [
     "ARRIVAL_TIME",
+    "BINARY_P4INFO_PREFIX",
     "BUCKETS_PREFIX",
     "CHECKSUM_ERROR",
     "COMPARISONS",
@@ -223,6 +228,7 @@ __all__ = [
     "DirectMeter",
     "Drop",
     "Entries",
+    "EntriesFile",
     "Entry",
     "Excerpt",
     "Exit",

@@ -3,7 +3,7 @@
 import ipaddress
 import itertools
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from types import TracebackType
 from typing import Any, Protocol, TypeVar
 
@@ -19,6 +19,8 @@ _SHOWN_LENGTH = 120
 _CANDIDATES, _COMPARED_CHARACTERS = 2000, 1 << 15
 _LEAST_LIKENESS = 0.6
 _MAC = re.compile(r"[0-9a-fA-F]{1,2}(:[0-9a-fA-F]{1,2}){5}")
+_HARMLESS_ZEROS = re.compile(r"(?<![^.])00?(?=[0-7](?![^.]))")
+"""Leading zeros in an IPv4 address, before a number that is the same in octal. Tools differ on any other."""
 
 
 class Named(Protocol):
@@ -91,6 +93,21 @@ def find(among: Mapping[Any, T], name: object, kind: str) -> T:
     raise unknown(kind, name, among)
 
 
+def names_ending_in(wanted: str, names: Collection[str]) -> list[str]:
+    """Return `wanted` if it is one of the names, or else those that end in it after a dot."""
+    return [wanted] if wanted in names else [name for name in names if name.endswith(f".{wanted}")]
+
+
+def full_name(wanted: str, names: Collection[str], kind: str) -> str:
+    """Take a name or its alias, as p4lang's tools do: any ending of it that no other name has."""
+    found = names_ending_in(wanted, names)
+    if len(found) > 1:
+        raise InputError(f"the {kind} {shown(wanted)} could be {shown(found[0])} or {shown(found[1])}")
+    if not found:
+        raise unknown(kind, wanted, names)
+    return found[0]
+
+
 def by_name(items: Iterable[N], kind: str) -> dict[str, N]:
     found: dict[str, N] = {}
     for item in items:
@@ -112,19 +129,24 @@ def hexadecimal(text: object) -> int:
 
 
 def read_number(given: Value, bits: int) -> int:
-    """Read a value of an entries file: an integer, or an IPv4, IPv6 or MAC address."""
+    """Read a value of an entries file: an integer, or an IPv4, IPv6 or MAC address.
+
+    A negative one becomes its two's complement.
+    """
     try:
         if not isinstance(given, str):
             value = int(given)
         elif _MAC.fullmatch(given):
             value = int.from_bytes(bytes(int(part, 16) for part in given.split(":")))
+        elif "." in given or ":" in given:
+            value = int(ipaddress.ip_address(_HARMLESS_ZEROS.sub("", given)))
         else:
-            value = int(ipaddress.ip_address(given)) if "." in given or ":" in given else int(given, 0)
+            value = int(given, 0)
     except ValueError:
         raise InputError(f"{shown(given)} is not an integer or an IPv4, IPv6 or MAC address") from None
-    if value < 0 or value.bit_length() > bits:
+    if not -(1 << bits >> 1) <= value < 1 << bits:
         raise InputError(f"{shown(given)} does not fit in {bits} bits")
-    return value
+    return value if value >= 0 else value + (1 << bits)
 
 
 def decode(document: Document, schema: type[T]) -> T:

@@ -28,7 +28,7 @@ def read_presets(given: Iterable[RegisterEntry], program: Program) -> dict[str, 
         with Place("register", register.name):
             if entry.index is not None and entry.index >= register.size:
                 raise InputError(f"it has {register.size} cells, and none with index {entry.index}")
-            values.setdefault(register.name, {})[entry.index] = _read_cell(entry.value, register.bits)
+            values.setdefault(register.name, {})[entry.index] = read_number(entry.value, register.bits)
 
     presets, total_words = {}, 0
     for name, by_index in sorted(values.items()):
@@ -58,9 +58,3 @@ def presets_in_bank(bank: bytes) -> dict[str, dict[int, int]]:
     for entry in msgspec.json.decode(bank, type=_Bank).register_entries:
         presets.setdefault(entry.register, {})[entry.index or 0] = int(str(entry.value), 16)
     return presets
-
-
-def _read_cell(value: Value, bits: int) -> int:
-    if isinstance(value, int) and -(1 << bits) <= 2 * value < 0:
-        return value + (1 << bits)
-    return read_number(value, bits)

@@ -9,7 +9,7 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.p4.digests import digest_entries
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
-from tasuki.p4.faults import Document, Place, Value, by_name, decode, find, read_number, shown, unknown
+from tasuki.p4.faults import Document, Place, Value, by_name, decode, full_name, read_number, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
 from tasuki.p4.metering.rates import MeterConfig, direct_rate_entries, fault_in_rates, rate_entries
 from tasuki.p4.presets import RegisterEntry, read_presets, write_presets
@@ -38,7 +38,7 @@ class WrittenRow(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     meter_config: MeterConfig | None = None
 
 
-class _File(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
+class EntriesFile(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
     """The tutorials' files also say which program they are for. Here the deployment says that."""
 
     table_entries: list[WrittenRow] = []
@@ -66,13 +66,15 @@ class _RowOutline(msgspec.Struct, gc=False):
 def load_entries(document: Document | None, program: Program) -> Entries:
     """Checks every name and width. None stands for a deployment that gives no entries."""
     with Place("entries"):
-        file = _File() if document is None else decode(document, _File)
+        file = EntriesFile() if document is None else decode(document, EntriesFile)
         tables = program.tables()
         grouped: dict[str, list[tuple[int, WrittenRow]]] = defaultdict(list)
+        names: dict[str, str] = {}
         for number, row in enumerate([*file.table_entries, *_replication_rows(file, program)]):
-            if row.table not in tables:
-                raise InputError(f"entry {number}: {unknown('table', row.table, tables)}")
-            grouped[row.table].append((number, row))
+            if row.table not in names:
+                with Place("entry", number):
+                    names[row.table] = full_name(row.table, tables, "table")
+            grouped[names[row.table]].append((number, row))
         size = sum(
             len(rows) * words(program.bits(key.field))
             for name, rows in grouped.items()
@@ -87,7 +89,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         return Entries(dict(sorted(loaded.items())), read_presets(file.register_entries, program))
 
 
-def _replication_rows(file: _File, program: Program) -> Iterator[WrittenRow]:
+def _replication_rows(file: EntriesFile, program: Program) -> Iterator[WrittenRow]:
     """Yield groups and sessions as rows. Those that the program cannot ask for are its `unused_rows`."""
     tables = program.tables()
     entities: list[MulticastGroup | CloneSession] = [
@@ -152,6 +154,9 @@ def _read_table(
     priorities = table.has_priorities
     for number, row in rows:
         with Place("entry", number):
+            if row.default_action and not (row.action_name or row.actions or row.action_params):
+                default = None  # As in P4Runtime, that brings back the program's own.
+                continue
             if row.default_action:
                 default = reader.default(row)
                 if table.const_default and default != table.default:
@@ -223,7 +228,8 @@ class RowReader:
         return tuple(self._call(each.action_name, each.action_params) for each in row.actions)
 
     def _call(self, action: str, given: Mapping[str, Value]) -> Call:
-        parameters = find(self._table.actions, action, "action")
+        action = full_name(action, self._table.actions, "action")
+        parameters = self._table.actions[action]
         arguments = []
         for parameter in parameters:
             try:
@@ -257,6 +263,8 @@ def _read_match(given: Value | list[Value] | None, key: KeySignature) -> Match:
         return Masked(read_number(values[0], bits) & visible, ones)
     if not values:
         return Range(0, ones) if key.kind == "range" else Masked(0, 0)
+    if key.kind == "ternary" and len(values) == 1:  # An `optional` key is among these.
+        return Masked(read_number(values[0], bits) & visible, ones)
     if len(values) != 2:
         form = {"lpm": "[value, prefix_length]", "ternary": "[value, mask]", "range": "[low, high]"}[key.kind]
         raise InputError(f"expected {form}")

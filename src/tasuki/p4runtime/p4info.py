@@ -3,11 +3,13 @@
 A derived one has the names and ids that p4c would have given, unless the source sets its own with `@id`.
 """
 
+import base64
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from finsy.proto import p4i
 from google.protobuf import json_format, text_format
+from google.protobuf.message import DecodeError
 
 from tasuki import p4
 from tasuki.digests import digest
@@ -29,12 +31,15 @@ _WORD = (1 << 32) - 1
 
 
 def read_p4info(text: str) -> p4i.P4Info:
-    """Parse either of the forms that p4c writes as text. Fields of later versions are passed over."""
+    """Parse any of the forms that p4c writes. Fields of later versions are passed over."""
+    text = text.removeprefix("\N{BYTE ORDER MARK}").lstrip()
     try:
-        if text.lstrip().startswith("{"):
+        if text.startswith(p4.BINARY_P4INFO_PREFIX):
+            return p4i.P4Info.FromString(base64.b64decode(text.removeprefix(p4.BINARY_P4INFO_PREFIX)))
+        if text.startswith("{"):
             return json_format.Parse(text, p4i.P4Info(), ignore_unknown_fields=True)
         return text_format.Parse(text, p4i.P4Info(), allow_unknown_field=True)
-    except (json_format.ParseError, text_format.ParseError, RecursionError) as error:
+    except (json_format.ParseError, text_format.ParseError, DecodeError, ValueError, RecursionError) as error:
         raise InputError(f"The deployment's `p4info` cannot be read: {str(error)[:300]}") from None
 
 

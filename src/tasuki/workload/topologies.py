@@ -1,4 +1,4 @@
-"""Fabrics from other tools' topologies: containerlab files, GraphML, and topohub's collection.
+"""Fabrics from other tools' topologies: the P4 tutorials', p4-utils', containerlab's, GraphML and topohub's.
 
 Those say nothing of stages, and seldom of capacity, so every switch gets one model and, unless it is
 given, every link one speed. Where a topology has no hosts, every switch gets a rack of its own.
@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import rustworkx
@@ -25,10 +25,12 @@ from tasuki.fabric import (
     load_fabric,
     parse_document,
 )
+from tasuki.p4.faults import Place, find
 from tasuki.workload.fabrics import BUDGET_BYTES, MTU_BYTES
 
 TOPOHUB = "topohub:"
 _LONGEST_NAME = 80
+_CPU_BRIDGE = "sw-cpu"
 _SWITCH_IMAGES = re.compile(r"frr|bird|bmv2|p4|stratum|sonic|cumulus|switch|router")
 
 
@@ -68,7 +70,7 @@ class Topology:
 
 
 def read_topology(source: str) -> Topology:
-    """`topohub:KEY`, a `.graphml` file, or else a containerlab file."""
+    """`topohub:KEY`, a `.graphml` file, or else a file of the P4 tutorials, p4-utils or containerlab."""
     if source.startswith(TOPOHUB):
         return _from_topohub(source.removeprefix(TOPOHUB))
     path = Path(source)
@@ -76,7 +78,22 @@ def read_topology(source: str) -> Topology:
         raise InputError(
             f"There is no file {source}. For topohub's, write {TOPOHUB}topozoo/Abilene or the like."
         )
-    return _from_graphml(path) if path.suffix in (".graphml", ".xml") else _from_containerlab(path)
+    if path.suffix in (".graphml", ".xml"):
+        return _from_graphml(path)
+    document = parse_document(path.read_bytes(), str(path))
+    try:
+        match document:
+            case {"topology": {"nodes": _} as lab}:
+                return _from_containerlab(str(document.get("name", path.stem)), msgspec.convert(lab, _Lab))
+            case {"topology": {"links": _} as network} | ({"hosts": _} as network):
+                return _from_mininet(path.stem, msgspec.convert(network, _Mininet, strict=False))
+            case {"nodes": _}:
+                return _from_saved_network(path.stem, msgspec.convert(document, _SavedNetwork, strict=False))
+    except (msgspec.ValidationError, InputError) as error:
+        raise InputError(f"{path} has a topology that cannot be read: {error}.") from error
+    raise InputError(
+        f"{path} has no `topology` of containerlab or p4-utils, and no `hosts` of the P4 tutorials."
+    )
 
 
 def _from_topohub(key: str) -> Topology:
@@ -138,16 +155,11 @@ class _Lab(msgspec.Struct):
     groups: dict[str, _Node] = {}
 
 
-def _from_containerlab(path: Path) -> Topology:
+def _from_containerlab(name: str, lab: _Lab) -> Topology:
     """Links to the machine itself, or to its management network, are left out."""
-    document = parse_document(path.read_bytes(), str(path))
-    try:
-        lab = msgspec.convert(document.get("topology"), _Lab)
-    except msgspec.ValidationError as error:
-        raise InputError(f"{path} has no containerlab `topology`: {error}.") from error
     wires = [[e.partition(":")[0] if isinstance(e, str) else e.node for e in w.endpoints] for w in lab.links]
     return Topology(
-        str(document.get("name", path.stem)),
+        name,
         {name: name for name in lab.nodes},
         tuple((ends[0], ends[1], None) for ends in wires if len(ends) == 2 and set(ends) <= lab.nodes.keys()),
         frozenset(name for name, node in lab.nodes.items() if _is_host(node or _Node(), lab)),
@@ -166,6 +178,69 @@ def _is_host(node: _Node, lab: _Lab) -> bool:
 
 def _first(values: Iterable[str | None]) -> str:
     return next(filter(None, values), "")
+
+
+class _LinkOptions(msgspec.Struct):
+    bw: float | None = None
+    """In Mbit/s."""
+
+
+class _Mininet(msgspec.Struct):
+    """The tutorials' topology.json, or the `topology` of p4-utils' p4app.json. Older ones only list names."""
+
+    hosts: dict[str, Any] | list[str]
+    switches: dict[str, Any] | list[str]
+    links: list[Annotated[list[Any], msgspec.Meta(min_length=2)]]
+    routers: dict[str, Any] | list[str] = []
+    default: _LinkOptions = msgspec.field(default_factory=_LinkOptions)
+    default_bw: float | None = None
+
+
+def _from_mininet(name: str, network: _Mininet) -> Topology:
+    """A link's ends are followed by its delay and speed in the tutorials, and by its options in p4-utils."""
+    labels = {node: node for node in (*network.hosts, *network.switches, *network.routers)}
+    links = []
+    for number, (source, target, *rest) in enumerate(network.links):
+        with Place(f"links[{number}]"):
+            options = rest[0] if rest and isinstance(rest[0], dict) else {"bw": rest[1]} if rest[1:] else {}
+            speed = msgspec.convert(options, _LinkOptions, strict=False).bw
+            ends = _node_at(source, labels), _node_at(target, labels)
+        links.append((*ends, speed or network.default.bw or network.default_bw))
+    return Topology(name, labels, tuple(links), frozenset(network.hosts))
+
+
+def _node_at(end: object, labels: Mapping[str, str]) -> str:
+    """The tutorials write a switch with its port, as s1-p2."""
+    return find(labels, str(end) if str(end) in labels else re.sub(r"-p\d+$", "", str(end)), "host or switch")
+
+
+class _SavedNode(msgspec.Struct):
+    id: str
+    is_host: bool = msgspec.field(default=False, name="isHost")
+
+
+class _SavedLink(_LinkOptions, kw_only=True):
+    source: str
+    target: str
+
+
+class _SavedNetwork(msgspec.Struct):
+    """The topology.json that p4-utils writes of a running network. Later ones call their links edges."""
+
+    nodes: list[_SavedNode]
+    links: list[_SavedLink] = []
+    edges: list[_SavedLink] = []
+
+
+def _from_saved_network(name: str, network: _SavedNetwork) -> Topology:
+    """The bridge by which controllers reach the CPU ports is left out."""
+    labels = {node.id: node.id for node in network.nodes if node.id != _CPU_BRIDGE}
+    links = tuple(
+        (find(labels, link.source, "node"), find(labels, link.target, "node"), link.bw)
+        for link in (*network.links, *network.edges)
+        if _CPU_BRIDGE not in (link.source, link.target)
+    )
+    return Topology(name, labels, links, frozenset(node.id for node in network.nodes if node.is_host))
 
 
 def _legal_names(labels: Mapping[str, str]) -> dict[str, str]:

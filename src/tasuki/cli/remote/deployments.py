@@ -38,12 +38,13 @@ def init(
     import re
 
     from tasuki import p4
-    from tasuki.client import files, starter
+    from tasuki.client import starter
+    from tasuki.inputs import read_program
 
     out = program.with_suffix(".yaml")
     if out.exists():
         raise ConflictError(f"{out} exists already.")
-    loaded = p4.load_program(files.read_part(program))
+    loaded = p4.load_program(read_program(program))
     name = re.sub(r"[^A-Za-z0-9_-]", "-", program.stem).strip("_-") or "program"
     out.write_text(
         starter.deployment_text(name, program.name, loaded, starter.free_ports(session.client, ports))

@@ -25,7 +25,12 @@ Words = Annotated[
 Priority = Annotated[int, typer.Option(min=0, help="In a table with ternary or range keys. The higher wins.")]
 Default = Annotated[bool, typer.Option("--default", help="The table's default action, which has no match.")]
 RowsFile = Annotated[
-    Path | None, typer.Option("--file", "-f", help="Or all the `table_entries` of a file, as one write.")
+    Path | None,
+    typer.Option(
+        "--file",
+        "-f",
+        help="Or all the rows of a runtime file, or of simple_switch_CLI commands, as one write.",
+    ),
 ]
 
 
@@ -133,9 +138,15 @@ def _rows(
 
     if (table is None) == (file is None):
         raise typer.BadParameter("give either a table and an entry, or --file")
+    client = session.client
+    tables = {each.name: each for each in client.tables(name)}
     if file:
-        return files.read_rows(file)
-    tables = {each.name: each for each in session.client.tables(name)}
+        found, others = files.read_rows(file, lambda: client.program_json(name))
+        for key in others:
+            typer.echo(
+                f"The file's {key} are left out. Name it as the deployment's `entries` for those.", err=True
+            )
+        return [rows.with_full_table_name(row, tables) for row in found]
     row = rows.parse_row(tables[rows.resolve(table or "", tables, "table")], words or ())
     return [row | ({"default_action": True} if default else {"priority": priority})]
 

@@ -22,6 +22,7 @@ from tasuki.control.leader import Leader
 from tasuki.control.views import Counts
 from tasuki.digests import digest
 from tasuki.errors import EndedTokenError, ForbiddenError, UnavailableError
+from tasuki.json_text import as_utf8, reject_repeated_keys
 from tasuki.rollout import Caller, Deployment, Situation, State, intent, repeats, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
@@ -195,7 +196,10 @@ class GuardedRoute(APIRoute):
                 await held.enter_async_context(context.lasting())
                 await held.enter_async_context(context.server.queues.turn(context.tenant, is_read=is_read))
                 if not is_read:  # Nothing may change before the whole request has come.
-                    request = _with_json(request, await read_body(request, self.largest_body_bytes))
+                    body = as_utf8(await read_body(request, self.largest_body_bytes))
+                    if self.body_field:  # Routes that parse their own bodies check them in a worker.
+                        reject_repeated_keys(body, "The body")
+                    request = _with_json(request, body)
                     if context.tenant:  # Its rights may have changed while it waited, or its body was coming.
                         context = await admit(request)
                     request.scope["context"] = replace(context, keyed=await self._keyed(request, context))

@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -12,6 +11,8 @@ from tasuki import p4
 from tasuki.emulator.engine import Bank, Segment
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, Port, Service, dump_service, load_service, parse_document
+from tasuki.inputs import inline_deployment, name_of
+from tasuki.json_text import as_utf8
 
 MARK_BYTES = 16
 """A sample's last bytes are payload that its program neither reads nor sums, so the sender may use them."""
@@ -130,7 +131,7 @@ class Version:
     def vectors(self) -> Vectors:
         path = self.vectors_path
         try:
-            read = msgspec.json.decode(path.read_bytes(), type=_VectorsFile)
+            read = msgspec.json.decode(as_utf8(path.read_bytes()), type=_VectorsFile)
             samples = tuple(
                 Sample(
                     p.port,
@@ -155,12 +156,8 @@ class Version:
 
     def _parts(self) -> dict[str, bytes]:
         document = parse_document(self.path.read_bytes(), str(self.path))
-        return {key: self._part(document[key]) for key in ("program", "entries") if document.get(key)}
-
-    def _part(self, given: Any) -> bytes:
-        return (
-            (self.path.parent / given).read_bytes() if isinstance(given, str) else msgspec.json.encode(given)
-        )
+        inlined = msgspec.json.decode(inline_deployment(document, self.path), type=dict[str, msgspec.Raw])
+        return {key: bytes(inlined[key]) for key in ("program", "entries") if document.get(key)}
 
 
 def read_versions(folder: Path, fabric: Fabric) -> list[Version]:
@@ -168,7 +165,7 @@ def read_versions(folder: Path, fabric: Fabric) -> list[Version]:
     versions = []
     for path in sorted(folder.glob("*.json")):
         document = parse_document(path.read_bytes(), str(path))
-        versions.append(Version(document.get("name", path.stem), path, load_service(document, fabric)))
+        versions.append(Version(name_of(document, path), path, load_service(document, fabric)))
     return versions
 
 

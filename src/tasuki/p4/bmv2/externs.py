@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.architectures import naming_the_architecture
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import key_bits, read_key
 from tasuki.p4.expressions import Field
@@ -140,5 +141,5 @@ class Externs:
 
 
 def load_externs(document: Document) -> Externs:
-    with Place("program"):
+    with Place("program"), naming_the_architecture(document):
         return Externs.of(decode(document, _Declarations))

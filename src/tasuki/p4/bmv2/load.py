@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable, Mapping
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.architectures import naming_the_architecture
 from tasuki.p4.bmv2.externs import Externs
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import read_parser
@@ -48,7 +49,7 @@ def load_program(
     have `WHOLE_ENVELOPES`. Only one that `is_new` is refused for reserved names that are in nothing's way.
     """
     settings = read_settings(entries)
-    with Place("program"):
+    with Place("program"), naming_the_architecture(document):
         raw = decode(document, schema.Program)
         externs = Externs.of(raw)
         externs.check(settings)

@@ -96,7 +96,7 @@ async def restore_version(
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)
 async def plan_deployment(name: Name, request: Request, context: Context) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
-    wanted, document = await _read(context, name, await request.body())
+    wanted, document = await _read(context, name, await request.body(), is_sent=True)
     tried = await dry_run(context.leader, wanted, document)
     plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
     return plan.model_copy(update={"discarded_writes": tried.discarded_writes})
@@ -104,20 +104,26 @@ async def plan_deployment(name: Name, request: Request, context: Context) -> api
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
     """Raise what submitting this would raise, and change nothing."""
-    wanted, document = await _read(context, name, body)
+    wanted, document = await _read(context, name, body, is_sent=False)
     outcome = (await dry_run(context.leader, wanted, document)).outcome
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         raise api.RefusedError(f"{wanted.name} would be refused. {reasons[0].message}", reasons)
 
 
-async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submission, Document]:
-    """Parse a document, and check the addresses in it. All other checks are the reconciler's."""
+async def _read(
+    context: RequestContext, name: str, body: bytes, *, is_sent: bool
+) -> tuple[Submission, Document]:
+    """Parse a document, and check the addresses in it. All other checks are the reconciler's.
+
+    One that `is_sent` comes from the caller. Any other was made from a stored version.
+    """
+    read = context.leader.read_sent if is_sent else context.leader.read
     name, caller = context.full_name(name), context.caller
     policy = context.situation.policy
     try:
         async with asyncio.timeout(policy.answer_within_s):
-            document = await context.leader.read(name, body, caller.tenant)
+            document = await read(name, body, caller.tenant)
     except TimeoutError:
         raise reconciler.too_late(policy) from None
     service = document.request.service
@@ -155,7 +161,7 @@ async def submit_version(
     If the body was made from a deployment's own, `of` is that deployment's id, and `sent` may be the digest
     of what the caller sent instead.
     """
-    (wanted, document), caller = await _read(context, name, body), context.caller
+    (wanted, document), caller = await _read(context, name, body, is_sent=of is None), context.caller
     wanted = replace(
         wanted,
         idempotency_key=_own_key(context, key),

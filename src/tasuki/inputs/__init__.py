@@ -1,0 +1,32 @@
+"""What users bring, in its many forms, as the one form of a deployment that the rest of Tasuki reads.
+
+The commands, `tasuki place` and the HTTP API all read through here, so each takes the same forms.
+
+deployments     a deployment's file or request: its name, and the program, entries and P4Info that it names
+runtime_files   the P4 tutorials' runtime files, as loosely as their own loader reads them
+commands        files of simple_switch_CLI commands
+"""
+
+from tasuki.inputs.commands import are_commands, entries_from_commands, rows_from_commands
+from tasuki.inputs.deployments import (
+    inline_deployment,
+    name_of,
+    plain_request,
+    read_entries,
+    read_file,
+    read_program,
+)
+from tasuki.inputs.runtime_files import plain_entries
+
+__all__ = [
+    "are_commands",
+    "entries_from_commands",
+    "inline_deployment",
+    "name_of",
+    "plain_entries",
+    "plain_request",
+    "read_entries",
+    "read_file",
+    "read_program",
+    "rows_from_commands",
+]

@@ -1,0 +1,135 @@
+"""A deployment's name, program, entries and P4Info, from its file or from a request."""
+
+import base64
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tasuki.errors import InputError
+from tasuki.fabric import parse_document
+from tasuki.inputs.commands import are_commands, entries_from_commands
+from tasuki.inputs.runtime_files import is_plain, plain_entries
+from tasuki.json_text import as_utf8, parse_json, reject_repeated_keys
+from tasuki.p4 import BINARY_P4INFO_PREFIX
+from tasuki.p4c import compile_p4
+
+_CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")
+"""No text has one. In a binary P4Info, the tag of every id is one."""
+
+
+def read_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(f"{path} cannot be read: {error.strerror}.") from None
+    except ValueError:
+        raise InputError(f"{str(path)!r} is not the name of a file.") from None
+
+
+def name_of(keys: Mapping[str, Any], file: Path) -> str:
+    """Return a deployment's `name`, or its file's if it has no such key."""
+    name = keys.get("name", file.stem)
+    if type(name) not in (str, int) or not str(name).strip():
+        fault = "is empty" if name is None or isinstance(name, str) else "must be text"
+        raise InputError(
+            f"The `name` in {file.name} {fault}. Give one, or leave the key out to use {file.stem!r}."
+        )
+    return str(name)
+
+
+def read_program(path: Path) -> bytes:
+    """Return a program's JSON. P4 source is compiled."""
+    if path.suffix.lower() == ".p4":
+        return _encode(compile_p4(path), path)
+    text = as_utf8(read_file(path))
+    if text.lstrip().startswith(b"{"):
+        return text
+    try:
+        return _encode(parse_document(text, str(path)), path)
+    except InputError as error:
+        raise InputError(
+            f"{error} A program is a .p4 file for v1model, or the JSON that p4c-bm2-ss wrote of one."
+        ) from None
+
+
+def read_entries(given: Path | str | Mapping[str, Any], program: bytes) -> Mapping[str, Any]:
+    """Return the entries in a file, in the text of simple_switch_CLI commands, or in a runtime object."""
+    if isinstance(given, str):
+        return entries_from_commands(given.encode(errors="replace"), program, "entries")
+    if isinstance(given, Path):
+        text = read_file(given)
+        if are_commands(text, given):
+            return entries_from_commands(text, program, str(given))
+        given = parse_document(text, str(given))
+    return plain_entries(given)
+
+
+def inline_deployment(keys: Mapping[str, Any], file: Path) -> bytes:
+    """Return a deployment as JSON, with the content of each file that it names."""
+    inlined = dict(keys)
+    match keys.get("program"):
+        case str(pointer) if pointer:
+            program = read_program(file.parent / pointer)
+            inlined["program"] = _decode_program(program, file.parent / pointer)
+        case dict(inline):
+            program = _encode(inline, file)
+        case _:
+            raise InputError(f"{file} needs a `program`: a .p4 file, or the JSON that p4c-bm2-ss wrote.")
+    match keys.get("entries"):
+        case str(pointer) if "\n" not in pointer:
+            inlined["entries"] = read_entries(file.parent / pointer, program)
+        case str() | dict() as given:
+            inlined["entries"] = read_entries(given, program)
+    match keys.get("p4info"):
+        case str(pointer) if "{" not in pointer and not pointer.startswith(BINARY_P4INFO_PREFIX):
+            inlined["p4info"] = _p4info_text(read_file(file.parent / pointer))
+        case dict(inline):
+            inlined["p4info"] = _encode(inline, file).decode()
+    return _encode(inlined, file)
+
+
+def plain_request(body: bytes) -> bytes:
+    """Return a deployment that was sent as JSON, with its entries and P4Info in the forms that are stored.
+
+    A body that has those forms is returned as it is, and so is one that is no deployment at all.
+    """
+    try:
+        keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    except (ValueError, RecursionError):
+        return body
+    program, entries, p4info = (bytes(keys.get(key, b"{}")) for key in ("program", "entries", "p4info"))
+    # A compiler repeats no key, and the program is most of a body.
+    reject_repeated_keys(body.replace(program, b"{}", 1) if program[:1] == b"{" else body, "The deployment")
+    changed: dict[str, object] = {}
+    if not is_plain(entries) and isinstance(given := parse_json(entries, "`entries`"), str | dict):
+        if isinstance(given, str) and not re.search(r"\s", given):
+            return body  # It is the name of a file.
+        changed["entries"] = read_entries(given, program)
+    if "p4info" in keys and p4info.startswith(b"{"):
+        changed["p4info"] = p4info.decode(errors="replace")
+    return _encode(keys | changed, "The deployment") if changed else body
+
+
+def _decode_program(text: bytes, file: Path) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{file} is not valid JSON: {error}.") from None
+
+
+def _p4info_text(content: bytes) -> str:
+    """Only the server has protobuf, so a binary P4Info goes there as it is."""
+    text = as_utf8(content)
+    if _CONTROL_CHARACTER.search(text):
+        return BINARY_P4INFO_PREFIX + base64.b64encode(content).decode()
+    return text.decode(errors="replace")
+
+
+def _encode(document: Mapping[str, Any], source: Path | str) -> bytes:
+    try:
+        return msgspec.json.encode(document)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InputError(f"{source} holds something that JSON cannot: {error}.") from None

@@ -1,0 +1,69 @@
+"""JSON as editors and scripts write it: in any Unicode encoding, and with whole numbers such as 1e3.
+
+A key that one object repeats is an error, since parsers keep its last value and drop the others in silence.
+"""
+
+import contextlib
+import json
+import reprlib
+from typing import Any, NoReturn
+
+from tasuki.errors import InputError
+
+_LARGEST_EXACT_FLOAT = 1 << 53
+
+
+def as_utf8(data: bytes) -> bytes:
+    """Return text in UTF-8, without a byte order mark. Windows writes one, and often UTF-16."""
+    encoding = json.detect_encoding(data)
+    return data if encoding == "utf-8" else data.decode(encoding, errors="replace").encode()
+
+
+def whole_if_possible(number: float | str) -> int | float:
+    """JSON has one kind of number, so 256.0 and 1e3 will do where an integer is wanted."""
+    number = float(number)
+    return int(number) if number.is_integer() and abs(number) <= _LARGEST_EXACT_FLOAT else number
+
+
+def parse_json(text: bytes, what: str) -> Any:
+    """`what` names the text in errors."""
+
+    def as_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        keys = dict(pairs)
+        if len(keys) < len(pairs):
+            _refuse_repeat(pairs, what)
+        return keys
+
+    try:
+        return json.loads(
+            text, object_pairs_hook=as_object, parse_float=whole_if_possible, parse_constant=_refuse_constant
+        )
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{what} is not valid JSON: {error}.") from None
+
+
+def reject_repeated_keys(text: bytes, what: str) -> None:
+    """Check JSON that another parser is to read, and that will report any other fault. No object is kept."""
+
+    def check(pairs: list[tuple[str, Any]]) -> object:
+        if len(dict(pairs)) < len(pairs):
+            _refuse_repeat(pairs, what)
+        return ...
+
+    with contextlib.suppress(ValueError, RecursionError):
+        json.loads(text, object_pairs_hook=check)
+
+
+def _refuse_repeat(pairs: list[tuple[str, Any]], what: str) -> None:
+    seen = set()
+    for key, value in pairs:
+        if key in seen:
+            second = reprlib.repr(value).replace("Ellipsis", "{...}")
+            raise InputError(
+                f"{what} gives the key {key[:100]!r} twice in one object, the second time as {second}."
+            )
+        seen.add(key)
+
+
+def _refuse_constant(name: str) -> NoReturn:
+    raise ValueError(f"{name} is not a number")
