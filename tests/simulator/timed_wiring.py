@@ -54,7 +54,8 @@ class TimedWiring(Wiring):
         items = process.machine.take(neighbour, credit_bytes, credit_bytes)
         for item in items:
             if isinstance(item, Batch | Writes):
-                credit_bytes -= len(item.records if isinstance(item, Batch) else item.cells)
+                parts = [item.records] if isinstance(item, Batch) else [each.cells for each in item.updates]
+                credit_bytes -= sum(map(len, parts))
         self._credit[process.name, neighbour] = credit_bytes, self._turns
         return items
 
