@@ -6,6 +6,7 @@ from tasuki.fabric.documents import (
     check_endpoints,
     dump_fabric,
     dump_service,
+    is_foreign_topology,
     load_fabric,
     load_service,
     parse_document,
@@ -15,7 +16,7 @@ from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.packing import free_room, pack
 from tasuki.fabric.refusal import Reason, Refusal
 from tasuki.fabric.service import Demand, Port, Service
-from tasuki.fabric.topology import Cabling, Endpoint, Fabric, Link, Switch, SwitchModel
+from tasuki.fabric.topology import Cabling, Endpoint, Fabric, Link, RiskGroup, Switch, SwitchModel
 
 TAG_BYTES = 2
 CARRIED_HEADER_PREFIX = "tasuki_out"
@@ -35,6 +36,7 @@ __all__ = [
     "Port",
     "Reason",
     "Refusal",
+    "RiskGroup",
     "Service",
     "StageUse",
     "Switch",
@@ -45,6 +47,7 @@ __all__ = [
     "dump_fabric",
     "dump_service",
     "free_room",
+    "is_foreign_topology",
     "layout_faults",
     "load_fabric",
     "load_service",

@@ -5,16 +5,14 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
-from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from tasuki.fabric import Fabric, Reason
-from tasuki.forwarding import TICK_S, Export, Import, Register, Run
-from tasuki.place.model import Chain, ChainSegment
+from tasuki.forwarding import TICK_S, Action, Arbiter, Export, Forward, Import, Purpose, Register, Run
+from tasuki.place.model import Chain, ChainSegment, Witness
 from tasuki.place.network import View
+from tasuki.place.routes.arbiters import Exposure, exposure, find_witness
 from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.paths import Ledger, Loads, Obstacles, Path, Pathfinder, add_load
+from tasuki.place.routes.paths import Ledger, Margin, Obstacles, Path, Pathfinder
 from tasuki.place.routes.traffic import Traffic
 
 _INDEX_BYTES = 4
@@ -41,21 +39,16 @@ class Stream:
     """A path on which one switch sends the cells of some registers to another."""
 
     path: Path
-    export: Export
     registers: tuple[Register, ...]
-    standbys_relays: int | None = None
-    standbys_shared: tuple[int, ...] = ()
+    purpose: Purpose
+    arbiter_index: int | None = None
 
     def add_to(self, graph: Graph) -> None:
-        end = Import(self.registers, self.export.hand_over, self.standbys_relays, self.standbys_shared)
-        graph.stream(self.path, self.export, end)
-
-
-class _Reach(NamedTuple):
-    """How many relays of a route each holder must reach, if it is to go on without the other."""
-
-    owner: int
-    standby: int
+        actions: list[Action] = [Forward() for _ in self.path]
+        actions[0], actions[-1] = Export(self.registers, self.purpose), Import(self.registers, self.purpose)
+        if self.arbiter_index is not None:
+            actions[self.arbiter_index] = Arbiter(tuple(register.id for register in self.registers))
+        graph.stream(self.path, actions)
 
 
 def assign_hosts(
@@ -78,8 +71,18 @@ def assign_hosts(
         present = [node for register in segment.registers for node in holders.get(register.id, ())[:1]]
         owner = next(host for host in (given[0], *present, *usable) if host in usable)
         standbys = (host for host in usable if host != owner and view.island(host) == view.island(owner))
-        assigned.append(Hosts((owner,), next(standbys, None)))
+        standby = next(standbys, None)
+        assigned.append(Hosts((owner,), standby if _has_an_arbiter(view, traffic, owner, standby) else None))
     return assigned
+
+
+def _has_an_arbiter(view: View, traffic: Traffic, owner: str, standby: str | None) -> bool:
+    """Says whether two holders reach a third switch or a rack. If they do not, no packet reaches them."""
+    if standby is None:
+        return False
+    holders = {owner, standby}
+    has_a_rack = any(not holders.isdisjoint(view.beside(rack)) for rack in traffic.endpoints.values())
+    return has_a_rack or not holders >= view.beside(owner) | view.beside(standby)
 
 
 def _best_island(
@@ -115,101 +118,55 @@ def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
     return bytes_per_s * 8e-6
 
 
+@dataclass(frozen=True, slots=True)
+class Replication:
+    """The two routes from a segment's owner to its standby. Only the `writes` have capacity reserved."""
+
+    writes: Path
+    witness: Witness
+
+    def exposure(self, fabric: Fabric) -> Exposure:
+        return exposure(fabric, self.writes, self.witness)
+
+    def streams(self, registers: tuple[Register, ...]) -> list[Stream]:
+        witness = Stream(self.witness.path, registers, Purpose.WITNESS, self.witness.arbiter_index)
+        return [Stream(self.writes, registers, Purpose.WRITES), witness]
+
+
 def replicate(
-    finder: Pathfinder, ledger: Ledger, segment: ChainSegment, hosts: Hosts, mbps: float, known: Path
-) -> tuple[list[Stream], Loads]:
-    """Routes the owner's writes and the witness as far apart as can be. Returns them with their load.
+    finder: Pathfinder,
+    ledger: Ledger,
+    hosts: Hosts,
+    mbps: float,
+    racks: Collection[str],
+    *,
+    known_writes: Path,
+    known_witness: Witness | None,
+) -> Replication | None:
+    """Routes the owner's writes and the witness as far apart as can be. There are none without a standby.
 
-    The writes keep to the `known` path if they can.
+    The writes keep to the known path if they can. Otherwise they may go round whatever the witness needs.
     """
-    load: Loads = {}
     if hosts.standby is None:
-        return [], load
-    ends = hosts.active[0], hosts.standby
-    writes = finder.take_again(known, *ends, ledger, mbps) or finder.find_with_room(*ends, ledger, mbps)
-    if writes is None:
-        return [], load
-    add_load(load, writes, mbps)
-    registers = segment.registers
-    witness = _witness_apart(finder, writes) or _witness_nearly_apart(finder, writes)
-    if witness is None:
-        return [Stream(writes, Export(registers), registers)], load
-    reaches = _relays_to_reach(finder.view.network.fabric, writes, witness)
-    shared, streams = set(writes).intersection(witness[1:-1]), []
-    for path, export, reach in zip(
-        (writes, witness), (Export(registers), Export((), witness_of=registers)), reaches, strict=True
-    ):
-        export = replace(export, relays=reach.owner, shared=_relays_before(shared, path))
-        streams.append(Stream(path, export, registers, reach.standby, _relays_before(shared, path[::-1])))
-    return streams, load
-
-
-def _relays_before(switches: Collection[str], path: Path) -> tuple[int, ...]:
-    return tuple(relays for relays, switch in enumerate(path[1:-1]) if switch in switches)
-
-
-def _witness_nearly_apart(finder: Pathfinder, writes: Path) -> Path | None:
-    """Finds a route that shares with that of the writes only the switches which no route can avoid.
-
-    With one route alone, a holder could not tell that it is cut off from the death of any relay.
-    """
-    ends = writes[0], writes[-1]
-    avoidable = frozenset(each for each in writes[1:-1] if finder.find(*ends, Obstacles(frozenset([each]))))
-    choices = [Obstacles.of_links(writes, avoidable), Obstacles(avoidable), Obstacles.of_links(writes)]
-    for obstacles in choices if avoidable else choices[:1]:
-        if witness := finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS):
-            return witness
-    return None
-
-
-def _witness_apart(finder: Pathfinder, writes: Path) -> Path | None:
-    """Finds a route that shares no switch with that of the writes.
-
-    If it can, it sees to it that the two cross a domain besides the holders', and not the same one.
-    Then a holder can tell the failure of the other's domain from that of any third.
-    """
-    fabric, ends = finder.view.network.fabric, (writes[0], writes[-1])
-    witness = finder.find(*ends, Obstacles.of_links(writes, writes[1:-1]), slack_hops=_SLACK_HOPS)
-    if witness is None:
         return None
-    crossed = _third_domains(fabric, writes)
+    fabric, ends = finder.view.network.fabric, (hosts.active[0], hosts.standby)
 
-    def is_good(path: Path) -> bool:
-        others = _third_domains(fabric, path)
-        return bool(crossed or others) and crossed.isdisjoint(others)
+    def beside(writes: Path | None) -> Replication | None:
+        witness = writes and find_witness(finder, writes, racks, known_witness)
+        return Replication(writes, witness) if writes and witness else None
 
-    holders_domains = {fabric.switches[end].domain for end in ends}
-    if is_good(witness) or len(holders_domains) == 1:
-        return witness
-    avoided = crossed or holders_domains
-    switches = {name for name, switch in fabric.switches.items() if switch.domain in avoided}
-    obstacles = Obstacles.of_links(writes, switches.union(writes).difference(ends))
-    better = finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS, most_hops=len(witness) - 1 + _SLACK_HOPS)
-    return better if better and is_good(better) else witness
-
-
-def _third_domains(fabric: Fabric, path: Path) -> set[str]:
-    """Returns the domains of a route's relays, other than those of its ends."""
-    first, *between, last = (fabric.switches[switch].domain for switch in path)
-    return set(between) - {first, last}
-
-
-def _relays_to_reach(fabric: Fabric, writes: Path, witness: Path) -> list[_Reach]:
-    """Says how far each holder must find each route whole, to go on without the other.
-
-    That is up to the other's domain, which may have failed as one. But some relay must be needed by both,
-    or both could run. Where none would be, each needs every relay.
-    """
-    reaches, has_a_common_relay = [], False
-    for path in (writes, witness):
-        domains = [fabric.switches[switch].domain for switch in path]
-        from_owner = domains[1:].index(domains[-1])
-        from_standby = domains[-2::-1].index(domains[0])
-        reaches.append(_Reach(from_owner, from_standby))
-        has_a_common_relay |= from_owner + from_standby > len(path) - 2
-    if has_a_common_relay and fabric.switches[writes[0]].domain != fabric.switches[writes[-1]].domain:
-        return reaches
-    return [_Reach(len(path) - 2, len(path) - 2) for path in (writes, witness)]
+    if kept := finder.take_again(known_writes, *ends, ledger, mbps):
+        return beside(kept)
+    if (best := beside(finder.find_with_room(*ends, ledger, mbps))) is None:
+        return None
+    flaws, has_room = best.exposure(fabric), ledger.admits(mbps, Margin(), {})
+    for group in fabric.risk_groups_of(best.writes):
+        is_suspect = group.kind != "switch" or group in (*flaws.stop, *flaws.divide)
+        if any(flaws) and is_suspect and group.nodes.isdisjoint(ends):
+            other = beside(finder.find(*ends, Obstacles(group.nodes), has_room))
+            if other and other.exposure(fabric).badness(ends[1]) < flaws.badness(ends[1]):
+                best, flaws = other, other.exposure(fabric)
+    return best
 
 
 def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
@@ -221,28 +178,19 @@ def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
 
 
 def hand_overs(
-    chain: Chain, hosts: Sequence[Hosts], holders: Holders, unsettled: Collection[str] = ()
+    chain: Chain, hosts: Sequence[Hosts], holders: Holders
 ) -> dict[tuple[str, str], list[Register]]:
     """Lists the registers that must go from an earlier holder to a new one.
 
-    A new standby gets them too, so that they survive if the new owner dies in the middle of the flip.
-    Any of the holders of an `unsettled` register may have its latest writes, so all hand it over to all.
+    Each earlier holder has a stream to each new one, so that the flip outlasts the loss of any of them.
+    Between the two new holders, that is the route of the writes.
     """
     moves: dict[tuple[str, str], list[Register]] = defaultdict(list)
     for segment, new in zip(chain.segments, hosts, strict=True):
         for register in segment.registers:
-            earlier = holders.get(register.id, ())
-            if not new.active or not earlier:
-                continue
-            if register.id in unsettled:
-                receivers = list(new.holders())
-            elif new.active[0] != earlier[0]:
-                receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
-            else:
-                continue
-            for holder, receiver in product(earlier, receivers):
-                if holder != receiver:
-                    moves[holder, receiver].append(register)
+            leaving = (each for each in holders.get(register.id, ()) if each not in new.holders())
+            for holder, receiver in product(leaving, new.holders()):
+                moves[holder, receiver].append(register)
     return moves
 
 
@@ -253,7 +201,7 @@ def route_hand_overs(
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
         if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
-            yield Stream(path, Export(registers, hand_over=True), registers)
+            yield Stream(path, registers, Purpose.HAND_OVER)
         elif holder not in finder.view.absent:
             names = tuple(register.name for register in registers)
             message = (
