@@ -262,6 +262,7 @@ class NodeMachine:
         self.note_traffic(ran=True)
 
     def enter(self, datagrams: Records) -> None:
+        self._enter_strays()
         self._traffic.loop.enter(datagrams)
         self.note_traffic(ran=False)
 
@@ -386,9 +387,8 @@ class NodeMachine:
         if self.settled:
             return []
         # The ports of an invitation are guarded only once its notice has been acted on.
-        if self._has_opened_ports and not self._notices:
-            self._has_opened_ports = False
-            traffic.ports.enter_strays()
+        if not self._notices:
+            self._enter_strays()
         if not closing.settled:
             closing.settle()
             self._awaited = None
@@ -637,6 +637,12 @@ class NodeMachine:
         generation.has_invited = bool(self._committed[generation.routes.deployment].invited)
         self._closing.wake(generation, self._generations)
         self._has_opened_ports |= bool(self._traffic.ports.strays.lots)
+
+    def _enter_strays(self) -> None:
+        """A port that has just opened must number what it has kept before anything that comes later."""
+        if self._has_opened_ports:
+            self._has_opened_ports = False
+            self._traffic.ports.enter_strays()
 
     # Invitations
 
