@@ -166,10 +166,17 @@ def stuck_on_the_backup() -> Scene:
     return scene
 
 
-@pytest.mark.parametrize("stuck_ticks", [A_WHILE_TICKS // 2, A_WHILE_TICKS])
-def test_a_backup_that_refuses_is_left_for_a_hop_that_has_returned(stuck_ticks):
+def test_a_hop_that_returns_waits_for_the_packets_that_are_stuck_on_the_backup():
     scene = stuck_on_the_backup()
-    ticks(scene, stuck_ticks)
+    ticks(scene, A_WHILE_TICKS // 2)
+    scene.retry("d")
+    ticks(scene, 2)
+    assert delivered(scene) == [0, 1]
+
+
+def test_a_backup_that_goes_on_refusing_is_left_and_its_packets_are_overtaken():
+    scene = stuck_on_the_backup()
+    ticks(scene, A_WHILE_TICKS)
     assert delivered(scene) == [1]
     scene.retry("d")
     ticks(scene, 2)

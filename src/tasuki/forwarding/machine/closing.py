@@ -73,6 +73,9 @@ class Closing:
 
     def tick(self) -> None:
         self.examine(self.waits.tick())
+        for vertex in self.waits.leave_backups():
+            self._traffic.open(vertex)
+            self.examine([vertex])
         for vertex, left in self.firm_refusal_ticks.items():
             self.firm_refusal_ticks[vertex] = max(left - 1, 0)
             if left == 1:
@@ -143,6 +146,7 @@ class Closing:
             if vertex.holding:
                 self.releasing[vertex] = None
         self._refuse_while_stuck(vertex)
+        self.waits.review_backups(vertex)
         if self._is_behind_a_backlog(vertex):
             return
         if vertex.generation.buffered:

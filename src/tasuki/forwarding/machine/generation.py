@@ -225,15 +225,14 @@ class Vertex:
         A soft refusal counts only if some other hop does not refuse. Otherwise to wait would save no packet.
         Nor does it if the hop has a twin: its earlier packets have met every segment, and no wait helps them.
 
-        With a register ahead, a backup is kept for as long as it works. A better hop that has returned could
-        be faster, and the packets on the backup would be lost as overtaken.
+        With a register ahead, a backup is kept while it lives. A better hop that has returned may be faster,
+        and the packets on the backup would be lost as overtaken. See `waits.py` for a backup that refuses.
         """
         if self.is_held_back:
             return None
         live, refused = list(filter(self.is_live, self.entry.groups.get(group, ()))), self.generation.refused
-        kept = self.hops_in_use.get(group)
-        if kept and kept in live and kept not in refused and kept.node in self.sent_to:
-            return kept
+        if (kept := self.kept_backup(group)) is not None:
+            return None if kept in refused else kept
         if not live or live[0] not in refused:
             return next(iter(live), None)
         refusal, willing = refused[live[0]], [hop for hop in live if hop not in refused]
@@ -242,6 +241,13 @@ class Vertex:
         if not willing:
             return live[0]
         return willing[0] if refusal.has_a_twin else None
+
+    def kept_backup(self, group: int) -> Hop | None:
+        """The backup that an ordered group has sent packets to, if it lives and so does a better hop."""
+        kept = self.hops_in_use.get(group)
+        if kept is None or kept.node not in self.sent_to or not self.is_live(kept):
+            return None
+        return kept if kept != next(filter(self.is_live, self.entry.groups[group])) else None
 
     @property
     def refusal(self) -> Refuse:

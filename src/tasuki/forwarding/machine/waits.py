@@ -6,8 +6,11 @@
 entries of their own as far as their last register. Such a `Run` gathers them until its sources have closed,
 and the segment's other entries wait for it.
 
-Both waits need no clock while nothing fails. After a failure an entry may never close, so there is a limit
-to their patience. It decides only how many packets are lost or reach their port late: `marks.py` keeps late
+**A backup that refuses has earlier packets.** With a register ahead, its source waits for it although a
+better hop has returned, since what has failed together usually returns together.
+
+No wait needs a clock while nothing fails. After a failure one might never end, so there is a limit to
+its patience. It decides only how many packets are lost or reach their port late: `marks.py` keeps late
 ones from registers.
 """
 
@@ -16,6 +19,8 @@ from tasuki.forwarding.machine.generation import Generation, Vertex
 
 PATIENCE_TICKS = 40
 """Twice what a silent neighbour gets before it is fenced."""
+BACKUP_PATIENCE_TICKS = 20
+"""Enough for a few attempts to rebind a link."""
 
 
 class Waits:
@@ -24,6 +29,7 @@ class Waits:
         self._resumed: dict[Vertex, None] = {}
         self._ticks_left: dict[Vertex, int] = {}
         self._held_pieces: dict[Vertex, int] = {}
+        self._backup_ticks_left: dict[Vertex, int] = {}
 
     def wake(self, generation: Generation) -> None:
         for vertex in generation.vertices:
@@ -38,7 +44,13 @@ class Waits:
     def retire(self, vertex: Vertex) -> list[Vertex]:
         """Forgets an entry that has closed. Returns those that may have waited for it."""
         behind = self.behind(vertex)
-        for entries in (self._deliveries, self._resumed, self._ticks_left, self._held_pieces):
+        for entries in (
+            self._deliveries,
+            self._resumed,
+            self._ticks_left,
+            self._held_pieces,
+            self._backup_ticks_left,
+        ):
             entries.pop(vertex, None)
         return behind
 
@@ -62,7 +74,9 @@ class Waits:
 
     @property
     def needs_tick(self) -> bool:
-        return any(left and self._delays_packets(vertex) for vertex, left in self._ticks_left.items())
+        return bool(self._backup_ticks_left) or any(
+            left and self._delays_packets(vertex) for vertex, left in self._ticks_left.items()
+        )
 
     def tick(self) -> list[Vertex]:
         """Returns the entries whose wait may be over. A `Run`'s begins again whenever it gets packets."""
@@ -76,6 +90,23 @@ class Waits:
             if left == 1:
                 ended += [vertex, *self.behind(vertex)]
         return ended
+
+    def review_backups(self, vertex: Vertex) -> None:
+        """Starts or ends an entry's wait for the backups that refuse its packets."""
+        if _groups_on_refusing_backups(vertex):
+            self._backup_ticks_left.setdefault(vertex, BACKUP_PATIENCE_TICKS)
+        else:
+            self._backup_ticks_left.pop(vertex, None)
+
+    def leave_backups(self) -> list[Vertex]:
+        """To be called at each tick. Returns the entries that have given a backup up, and need new rules."""
+        self._backup_ticks_left = {vertex: left - 1 for vertex, left in self._backup_ticks_left.items()}
+        impatient = [vertex for vertex, left in self._backup_ticks_left.items() if not left]
+        for vertex in impatient:
+            del self._backup_ticks_left[vertex]
+            for group in _groups_on_refusing_backups(vertex):
+                del vertex.hops_in_use[group]
+        return impatient
 
     def give_up_deliveries(self) -> list[Vertex]:
         """Has deliveries wait for older ones no longer, and returns them all."""
@@ -92,6 +123,10 @@ class Waits:
         if vertex in self._deliveries:
             return vertex.holding
         return bool(vertex.held) or any(other.held for other in self.behind(vertex))
+
+
+def _groups_on_refusing_backups(vertex: Vertex) -> list[int]:
+    return [group for group in vertex.hops_in_use if vertex.kept_backup(group) in vertex.generation.refused]
 
 
 def _delivers_before(first: Vertex, second: Vertex) -> bool:
