@@ -1,8 +1,9 @@
 """The protocol, on machines joined in memory, under random interleavings."""
 
 import dataclasses
+import math
 import random
-from collections import defaultdict
+from collections import defaultdict, deque
 
 import pytest
 
@@ -22,10 +23,12 @@ from tasuki.forwarding import (
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
 from tasuki.forwarding.messages import Close
 from tasuki.forwarding.packets import PIECE_BYTES, record
-from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless
+from tasuki.forwarding.terms import ReplicaSet
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, alone, square, stateful, stateless
 from tests.support.network import DictCells, Network, Step, datagram, frame
 
 SEEDS = range(40)
+FROM_B_TO_D = {"after": [ReplicaSet(("b",), 1)], "hand_overs": ["bcd"]}
 
 
 class Scene(Network):
@@ -100,7 +103,7 @@ def test_one_write_flips_everything_with_no_loss_and_no_reordering(seed):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_counts_have_no_gap_or_repeat_across_overlapping_hand_overs(seed):
     scene = Scene(stateful(1, "b"), seed)
-    later = [stateful(2, "d", earlier="b"), stateful(3, "d"), stateful(4, "b", earlier="d")]
+    later = [stateful(2, "d"), stateful(3, "d"), stateful(4, "b")]
     for routes in later:
         scene.prepare(routes)
     for routes in later:
@@ -143,11 +146,11 @@ def test_one_dead_link_does_not_unseat_the_owner(neighbour):
 
 
 def test_a_new_owner_whose_hand_over_dies_runs_nothing_and_says_so():
-    scene, second = Scene(stateful(1, "b")), stateful(2, "d", earlier="b")
+    scene, second = Scene(alone(1, "b")), alone(2, "d", **FROM_B_TO_D)
     scene.prepare(second)
     scene.traffic(5)
     scene.run()
-    scene.cut("a", "b")
+    scene.sever("c", "b")
     scene.flip(second)
     scene.run()
     scene.traffic(5)
@@ -155,7 +158,7 @@ def test_a_new_owner_whose_hand_over_dies_runs_nothing_and_says_so():
     progress = scene.progress(2)["d"]
     assert progress.lacking == {COUNT.id}
     assert not progress.confirmed
-    assert {group for _, group in progress.buffered} == {UNRUN}
+    assert any(each.buffered for each in scene.progress(2).values())
     assert len(scene.delivered) == 5
 
 
@@ -310,12 +313,13 @@ def test_a_deletion_closes_everything_and_frees_the_cells():
     scene.traffic(1)
     assert scene.phases(1) == {Phase.CLOSED}
     assert scene.counts("tenant") == {"entered": 1, "no_path": 1}
-    assert not any(node.awaited for node in scene.nodes.values())
+    assert all(node.awaited <= set("bcd") for node in scene.nodes.values())
     scene.remove("west", 1)
     scene.traffic(1)
     assert scene.counts(NO_DEPLOYMENT) == {"unknown_vni": 1}
     scene.remove("b", 1)
     assert scene.nodes["b"].cells(COUNT.id) is None
+    assert not scene.nodes["b"].awaited
 
 
 def test_only_the_links_of_register_routes_are_probed_while_idle():
@@ -332,7 +336,7 @@ def test_routes_whose_tags_clash_are_refused_whole():
 
 
 def test_a_long_hold_is_released_over_several_turns_and_in_order():
-    scene, second = Scene(stateful(1, "b")), stateful(2, "d", earlier="b")
+    scene, second = Scene(stateful(1, "b")), stateful(2, "d")
     scene.prepare(second)
     scene.paused.add("b")
     scene.commit("west", "tenant", (1, 2))
@@ -342,12 +346,19 @@ def test_a_long_hold_is_released_over_several_turns_and_in_order():
         scene.send("west", VNI, frame(0, number, steps=ballast))
     scene.run()
     owner = scene.nodes["d"]
-    for neighbour in ("c", "east"):
+    for neighbour in ("a", "c", "east"):
         scene.cut(neighbour, "b")
     scene.run()
     owner.end_session("b")
-    owner.receive("a", Close(2, len(second["d"].entries) - 1, whole=True))
-    owner.advance()
+    while not owner.needs_turn:  # It takes the arbiter's vote to begin.
+        for neighbour in list(owner.waiting):
+            scene.queues.setdefault(("d", neighbour), deque()).extend(owner.take(neighbour, math.inf))
+        while links := [link for link in scene.busy_links() if link[1] != "d"]:
+            scene.step(*links[0])
+        for link in scene.busy_links():
+            owner.receive(link[0], scene.queues[link].popleft())
+        scene.queues = {link: queue for link, queue in scene.queues.items() if queue}
+        owner.advance()
     assert owner.needs_turn
     scene.send("west", VNI, frame(0, packets))
     scene.run()
@@ -356,14 +367,15 @@ def test_a_long_hold_is_released_over_several_turns_and_in_order():
 
 @pytest.mark.parametrize("seed", range(10))
 def test_a_hand_over_that_died_is_repeated_and_the_waiting_packets_run_in_order(seed):
-    scene, second = Scene(stateful(1, "b"), seed), stateful(2, "d", earlier="b")
+    scene, second = Scene(alone(1, "b"), seed), alone(2, "d", **FROM_B_TO_D)
     scene.prepare(second)
     scene.traffic(5)
     scene.run()
-    scene.cut("a", "b")
+    scene.sever("c", "b")
     scene.flip(second)
     scene.traffic(10)
     scene.run()
+    scene.severed.clear()
     scene.retry("d")
     scene.traffic(10)
     scene.run()

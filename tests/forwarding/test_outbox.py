@@ -10,7 +10,8 @@ import pytest
 from tasuki.emulator.engine import NativeLoop
 from tasuki.forwarding import Batch, Deliver, Forward, NodeMachine, Outbox
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Share
-from tasuki.forwarding.messages import Bind, Close, Unbind, Writes
+from tasuki.forwarding.messages import Bind, Close, Unbind, Update, Writes
+from tasuki.forwarding.terms import Stamp
 from tasuki.forwarding.packets import EXCESS, origin, record, split_records
 from tests.support.graphs import VNI, Graph, square, stateless
 from tests.support.network import DictCells, datagram, frame
@@ -61,7 +62,7 @@ def test_a_deep_queue_holds_up_its_own_messages_and_nobody_elses():
 
 
 def test_register_writes_wait_for_credit_and_other_deployments_packets_pass_them():
-    outbox, writes = Outbox(), Writes(1, 1, "register", (1, 1), bytes(1 << 20), replace=True)
+    outbox, writes = Outbox(), Writes(1, 1, False, (Update("register", None, Stamp(1, 0, 1), bytes(1 << 20)),))
     for _ in range(4):
         outbox.put("holder", writes)
     outbox.put("bystander", piece(SMALL), Share(0.1, 0))

@@ -53,12 +53,11 @@ def test_an_owner_that_returns_leaves_the_registers_to_the_standby_that_took_ove
     scene.tick_all()
     fence(scene, "b")
     send(scene, 10)
-    cells_of_the_owner = dict(scene.nodes["b"].cells(COUNT.id).values)
     wake(scene, "b")
     send(scene, 10)
     assert len(scene.delivered) == 30
     assert scene.counts_are_exact()
-    assert scene.nodes["b"].cells(COUNT.id).values == cells_of_the_owner
+    assert [scene.nodes[name].owns(COUNT.id, 1) for name in "bd"] == [False, True]
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -87,10 +86,20 @@ def test_a_standby_takes_no_changes_while_it_lacks_earlier_ones():
     fence(scene, "d")
     send(scene, 10)
     scene.tick_all()
-    wake(scene, "d")
-    send(scene, 1)
-    scene.tick_all()
-    assert scene.nodes["d"].stamp(COUNT.id) < scene.nodes["b"].stamp(COUNT.id)
+    before = dict(scene.nodes["d"].cells(COUNT.id).values)
+    scene.resume("d")
+    for name in "bd":
+        scene.retry(name)
+    while scene.busy_links():
+        scene.send("west", VNI, frame(0, 0))
+        for _ in range(12):
+            scene.run(scene.rng, steps=1)
+            values = scene.nodes["d"].cells(COUNT.id).values
+            assert values == before or sum(values.values()) >= 10
+        if values != before:
+            break
+    scene.run()
+    assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values
 
 
 def test_an_owner_that_returns_keeps_the_registers_if_its_standby_is_dead():

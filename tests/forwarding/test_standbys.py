@@ -5,18 +5,19 @@ from collections import deque
 from itertools import product
 
 import pytest
-from tasuki.forwarding.machine.receipts import OVERDUE_TICKS
 
-from tasuki.forwarding import Deliver, Export, Forward, Ingress, Phase, Run
-from tasuki.forwarding.machine.closing import WAKING_TICKS
-from tasuki.forwarding.messages import Claim, Writes
+from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Purpose, Run
+from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
+from tasuki.forwarding.messages import Writes
 from tasuki.forwarding.packets import EXCESS, record
+from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
-from tests.support.graphs import COUNT, VNI, Graph, square, stateful
+from tests.support.graphs import COUNT, VNI, Graph, alone, square, stateful
 from tests.support.network import datagram, frame
 
 SEEDS = range(8)
+FIRST = ReplicaSet(("b", "d"), 1)
 
 
 def send_unheard(scene, packets, *links):
@@ -65,12 +66,10 @@ def test_a_witness_that_returns_carries_the_writes_if_their_own_route_does_not(s
     assert standby_has_all(scene)
 
 
-def test_an_owner_that_is_deposed_before_it_notices_a_break_sends_its_cells_by_the_witness():
+def test_writes_that_a_break_has_lost_are_sent_again_by_the_witness():
     scene = Scene(stateful(1, "b"))
     send_unheard(scene, 10, "bd")
-    scene.nodes["d"].end_session("b")
-    scene.nodes["d"].receive("c", Claim(1, 0))
-    scene.pump("d")
+    scene.cut("b", "d")
     scene.run()
     assert standby_has_all(scene)
     assert len(scene.delivered) == 10
@@ -93,15 +92,15 @@ def with_a_standby_that_has_missed_writes(seed):
 def test_a_standby_that_has_missed_writes_waits_for_its_owner(seed):
     scene = with_a_standby_that_has_missed_writes(seed)
     send(scene, 10)
-    assert (len(scene.delivered), scene.progress(1)["d"].behind) == (20, {COUNT.id})
+    assert (len(scene.delivered), scene.progress(1)["d"].lacking) == (20, {COUNT.id})
     wake(scene, "b")
     retry(scene)
     send(scene, 10)
-    assert (len(scene.delivered), scene.progress(1)["d"].behind) == (40, set())
+    assert (len(scene.delivered), scene.progress(1)["d"].lacking) == (40, set())
     assert scene.counts_are_exact()
 
 
-def test_a_standby_that_was_away_stands_in_if_its_owner_wrote_nothing_meanwhile():
+def test_a_standby_that_was_away_cannot_know_that_its_owner_wrote_nothing_meanwhile():
     scene = Scene(stateful(1, "b"))
     send(scene, 10)
     scene.tick_all()
@@ -110,14 +109,16 @@ def test_a_standby_that_was_away_stands_in_if_its_owner_wrote_nothing_meanwhile(
     fence(scene, "b")
     wake(scene, "d")
     send(scene, 10)
+    assert len(scene.delivered) == 10
+    wake(scene, "b")
     assert len(scene.delivered) == 20
     assert scene.counts_are_exact()
 
 
 def divide(scene, side):
-    """Ends every session between these switches and the others."""
+    """Cuts every link between these switches and the others."""
     for here, there in product(side, set("abcd") - set(side)):
-        scene.cut(here, there)
+        scene.sever(here, there)
     scene.run(scene.rng)
 
 
@@ -135,7 +136,8 @@ def test_no_write_is_lost_where_a_partition_leaves_each_holder_one_relay(owners_
     scene.tick_all()
     divide(scene, owners_side)
     send_to(scene, owners_side[1], 10)
-    assert len(scene.delivered) == 10
+    assert len(scene.delivered) == (20 if "c" in owners_side else 10)  # The arbiter's side is the majority.
+    scene.severed.clear()
     for _ in range(3):
         retry(scene)
     send(scene, 10)
@@ -149,11 +151,12 @@ def test_a_standby_that_is_cut_off_runs_nothing_until_it_has_its_owners_last_cel
     send(scene, 10)
     send_unheard(scene, 10, "bd")
     for link in ("bd", "cd", "ab", "ac"):
-        scene.cut(*link)
+        scene.sever(*link)
     scene.traffic(10)
     scene.run(scene.rng)
     assert not scene.progress(1)["d"].took_over
     assert all(packet.number < 20 for _, packet in scene.delivered)
+    scene.severed.clear()
     for _ in range(3):
         retry(scene)
     assert len(scene.delivered) == 30
@@ -217,8 +220,8 @@ def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_st
     send_unheard(scene, 10, "bd")
     assert scene.nodes["b"].owns(COUNT.id, 1)
     fence(scene, "b")
-    send(scene, 10)
     wake(scene, "b")
+    send(scene, 10)
     assert scene.counts("tenant") == {"entered": 21, "delivered": 20, "switch_failure": 1}
 
 
@@ -237,13 +240,15 @@ def test_packets_that_wait_for_a_silent_standby_or_relay_all_go_on_in_order(sile
 
 
 @pytest.mark.parametrize("ending", ["heals", "stays the owner", "is replaced"])
-def test_what_waits_in_an_owner_that_is_cut_off_leaves_only_if_its_cells_go_on(ending):
+def test_what_waits_in_an_owner_that_is_cut_off_is_dropped_once_its_standby_has_gone_on(ending):
     scene = Scene(stateful(1, "b", between="a"))
     send(scene, 10)
     send_unheard(scene, 10, "ba")
-    scene.cut("a", "b")
-    scene.cut("c", "b")
+    scene.sever("a", "b")
+    scene.sever("c", "b")
+    scene.run()
     assert len(scene.delivered) == 10
+    scene.severed.clear()
     if ending == "heals":
         for _ in range(3):
             retry(scene)
@@ -253,7 +258,7 @@ def test_what_waits_in_an_owner_that_is_cut_off_leaves_only_if_its_cells_go_on(e
         scene.flip(second)
         scene.run()
         assert scene.phases(1) == {Phase.CLOSED}
-    assert len(scene.delivered) == (10 if ending == "is replaced" else 20)
+    assert scene.counts("tenant") == {"entered": 20, "delivered": 10, "switch_failure": 10}
     send(scene, 10)
     assert scene.counts_are_exact()
 
@@ -289,8 +294,8 @@ def test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_o
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_nor_if_it_binds_those_routes_only_as_it_wakes(seed):
-    """They reach its standby then, whose claims are still on their way."""
+def test_an_owner_that_binds_new_routes_as_it_wakes_lets_nothing_out_that_was_overtaken(seed):
+    """They reach its standby then."""
     scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
     send(scene, 10)
     send_unheard(scene, 10, "bd", "bc")
@@ -300,7 +305,6 @@ def test_nor_if_it_binds_those_routes_only_as_it_wakes(seed):
         scene.pump(switch)
     send(scene, 10)
     scene.queues.pop(("east", "b"), None)
-    scene.nodes["b"].note_standstill()
     for switch in "acd":
         scene.cut("b", switch)
     scene.resume("b")
@@ -310,31 +314,6 @@ def test_nor_if_it_binds_those_routes_only_as_it_wakes(seed):
     send(scene, 10)
     assert scene.counts_are_exact()
     assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
-
-
-def test_an_owner_that_has_stopped_with_a_receipt_for_all_that_has_left_is_not_ahead():
-    scene = Scene(stateful(1, "b"))
-    send(scene, 10)
-    send_unheard(scene, 10, "bd")
-    divide(scene, "ab")
-    scene.tick_all()
-    assert not scene.progress(1)["b"].ahead
-
-
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_an_owner_that_has_stood_still_runs_its_backlog_only_after_a_new_receipt(is_replaced):
-    scene = Scene(stateful(1, "b"))
-    send(scene, 10)
-    scene.nodes["b"].note_standstill()
-    scene.pump("b")
-    if is_replaced:
-        send_unheard(scene, 10, "bd", "bc")
-        fence(scene, "b")
-        send(scene, 1)
-        wake(scene, "b")
-    else:
-        send(scene, 11)
-    assert scene.counts("tenant") == {"entered": 21, "delivered": 21}
 
 
 def write_while_the_standbys_side_is_frozen(scene):
@@ -349,7 +328,6 @@ def write_while_the_standbys_side_is_frozen(scene):
     scene.pump("b")
     scene.run()
     scene.paused.clear()
-    scene.nodes["d"].note_standstill()
 
 
 def counts_of_the_backlog(scene, unnoticed=None):
@@ -379,12 +357,11 @@ def test_a_standby_that_wakes_with_a_backlog_waits_to_hear_whether_its_owner_wen
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("standby", ["has taken over", "is dead"])
-def test_so_does_an_owner_wait_to_hear_whether_its_standby_did(standby, seed):
+def test_an_owner_that_wakes_goes_on_only_if_its_standby_has_not(standby, seed):
     scene = Scene(stateful(1, "b", between="c"), seed)
     send(scene, 10)
     send_unheard(scene, 10, "bc")
     if standby == "is dead":
-        scene.nodes["b"].note_standstill()
         scene.kill("d")
     else:
         scene.paused.add("b")
@@ -393,12 +370,10 @@ def test_so_does_an_owner_wait_to_hear_whether_its_standby_did(standby, seed):
             scene.pump(switch)
         send(scene, 10)
         scene.queues.pop(("east", "b"), None)
-        scene.nodes["b"].note_standstill()
         for switch in "acd":
             scene.cut("b", switch)
         wake(scene, "b")
-    for _ in range(WAKING_TICKS):
-        scene.tick_all()
+    retry(scene)
     send(scene, 10)
     assert len(scene.delivered) == 30
     assert scene.counts_are_exact()
@@ -406,30 +381,26 @@ def test_so_does_an_owner_wait_to_hear_whether_its_standby_did(standby, seed):
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("has_other_woken", [False, True])
-def test_so_it_does_if_both_have_stood_still_and_it_hears_first_of_the_others_silence(has_other_woken, seed):
+def test_no_write_is_lost_if_both_holders_are_paused_and_the_owner_wakes_first(has_other_woken, seed):
     scene = Scene(stateful(1, "b", between="a"), seed)
     send(scene, 10)
     send_unheard(scene, 10, "ba", "bc")
     scene.paused.update("bd")
     for holder in "bd":
-        scene.nodes[holder].note_standstill()
         fence(scene, holder)
     wake(scene, "b")
-    assert len(scene.delivered) == 10
     if has_other_woken:
         wake(scene, "d")
-    for _ in range(WAKING_TICKS):
-        scene.tick_all()
+    retry(scene)
     send(scene, 10)
     scene.tick_all()
     assert len(scene.delivered) == 30
     assert scene.counts_are_exact()
 
 
-def test_a_standby_that_has_stood_still_stands_in_for_a_dead_owner_after_that_wait():
+def test_a_standby_stands_in_for_a_dead_owner_although_both_routes_cross_the_arbiter():
     scene = Scene(stateful(1, "b", between="c"))
     send(scene, 10)
-    scene.nodes["d"].note_standstill()
     scene.kill("b")
     send(scene, 10)
     while scene.nodes["d"].needs_tick:
@@ -515,10 +486,11 @@ class SceneWithASlowRelay(Scene):
 
 
 @pytest.mark.parametrize("was_fast", [False, True])
-def test_so_it_is_while_they_fill_a_later_link_of_that_route(was_fast):
+def test_excess_is_shed_while_writes_fill_a_later_link_of_the_route_to_the_standby(was_fast):
     scene, in_flight = (Scene if was_fast else SceneWithASlowRelay)(stateful(1, "b", between="c")), deque()
     if was_fast:
         scene.nodes["c"].recable(square(mbps=1e-5).cabling("c"))
+        send(scene, 1)  # Its receipt tells of the new speed.
     for mark in (0, 0, 0, EXCESS):
         send_past_the_route(scene, mark)
         tick_with_a_slow_route(scene, in_flight, 4, ("c", "d"))
@@ -526,27 +498,24 @@ def test_so_it_is_while_they_fill_a_later_link_of_that_route(was_fast):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_standby_whose_take_over_was_given_up_gets_the_cells_whole_although_its_stamp_is_higher(
-    seed, monkeypatch
-):
+def test_a_holder_that_was_written_off_takes_the_new_cells_and_its_own_do_not_come_back(seed):
     scene = Scene(stateful(1, "b"), seed)
     send(scene, 10)
     fence(scene, "b")
     send(scene, 10)
-    wake(scene, "b")
-    scene.prepare(third := stateful(3, "b"))
-    cells, copies = scene.nodes["b"].cells(COUNT.id), []
-    assert scene.nodes["d"].cells(COUNT.id).values != cells.values
-    snapshot = cells.snapshot
-    monkeypatch.setattr(cells, "snapshot", lambda: copies.append(1) or snapshot())
-    scene.commit("west", "tenant", (1, 2, third["west"].generation))
+    fence(scene, "d")
+    scene.resume("b")
+    scene.prepare(second := alone(2, "b", after=[ReplicaSet(("b",), 1, is_short=True)]))
+    scene.flip(second)
     scene.run(scene.rng)
-    assert scene.nodes["d"].cells(COUNT.id).values == cells.values
+    assert scene.progress(2)["b"].recovered == {COUNT.id}
+    wake(scene, "d")
+    scene.prepare(third := stateful(3, "b", after=[ReplicaSet(("b",), 2)]))
+    scene.flip(third)
+    scene.run(scene.rng)
     send(scene, 10)
-    assert len(copies) == 1
     assert scene.progress(3)["d"].confirmed == {COUNT.id}
-    assert scene.nodes["d"].cells(COUNT.id).values == cells.values
-    assert len(scene.delivered) == scene.sent
+    assert [sum(scene.nodes[name].cells(COUNT.id).values.values()) for name in "bd"] == [20, 20]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -577,12 +546,10 @@ def test_a_flip_that_keeps_a_silent_owner_keeps_what_its_standby_ran_in_the_old_
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_standby_does_not_stand_in_on_the_cells_of_an_earlier_stint(seed):
     """It has kept them while the owner went on in routes without it, and the owner pauses as it returns."""
-    scene, alone, third = Scene(stateful(1, "b"), seed), Graph(2, registers=(COUNT,)), stateful(3, "b")
-    run = alone.add("b", Run(0, 1), {2: (alone.add("east", Deliver(2)),)})
-    alone.add("west", Ingress(1, (1.0,)), {0: (alone.add("a", Forward(), {0: (run,)}),)})
+    scene, third = Scene(stateful(1, "b"), seed), stateful(3, "b", after=[FIRST, ReplicaSet(("b",), 2)])
     send(scene, 10)
-    scene.prepare(alone.routes())
-    scene.flip(alone.routes())
+    scene.prepare(second := alone(2, "b", after=[FIRST]))
+    scene.flip(second)
     scene.run()
     send(scene, 10)
     scene.prepare(third)
@@ -599,7 +566,7 @@ def test_a_standby_does_not_stand_in_on_the_cells_of_an_earlier_stint(seed):
 
 
 @pytest.mark.parametrize("running", "bd")
-def test_a_holder_that_later_routes_leave_out_runs_no_more_for_a_rack_that_has_not_flipped(running):
+def test_later_routes_do_not_begin_while_a_holder_runs_for_a_rack_that_has_not_flipped(running):
     scene, graph = Scene(stateful(1, "b")), Graph(2, registers=(COUNT,))
     other = "d" if running == "b" else "b"
     fence(scene, other)
@@ -607,12 +574,15 @@ def test_a_holder_that_later_routes_leave_out_runs_no_more_for_a_rack_that_has_n
     wake(scene, other)
     retry(scene)
     graph.add(other, Run(0, 1))
+    graph.earlier_holders = (FIRST,)
     scene.prepare(graph.routes())
     scene.nodes["east"].commit("tenant", (1, 2), frozenset({"west"}))
     scene.pump("east")
     scene.run()
     send(scene, 10)
-    assert len(scene.delivered) == sum(scene.nodes[running].cells(COUNT.id).values.values()) == 10
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+    assert not scene.nodes[other].owns(COUNT.id, 2)
 
 
 def test_an_owner_that_no_packet_can_reach_still_serves_controllers():
@@ -620,7 +590,7 @@ def test_an_owner_that_no_packet_can_reach_still_serves_controllers():
     graph.add("west", Ingress(1, (1.0,)), {0: ()})
     graph.add("b", Run(0, 1))
     graph.add("d", Run(0, 1, standby=True))
-    graph.stream("bd", Export((COUNT,)), (COUNT,))
+    graph.stream("bd", Purpose.WRITES)
     scene = Scene(graph.routes())
     for name in "bd":
         scene.commit(name, "tenant", (1,))
@@ -648,16 +618,14 @@ def test_a_controllers_write_is_safe_only_once_the_standby_has_it(is_cut_off):
     assert outcomes == [not is_cut_off]
 
 
-@pytest.mark.xfail(reason="Each side sees only what it would see after the other's crash.", strict=True)
 def test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_alone():
-    scene, graph = Scene(stateful(1, "b")), Graph(2, registers=(COUNT,))
+    scene, second = Scene(stateful(1, "b")), alone(2, "d", after=[FIRST], hand_overs=["bad"])
     fence(scene, "d")
     send(scene, 10)
-    run = graph.add("d", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
-    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
     scene.resume("d")
-    scene.prepare(graph.routes())
-    scene.flip(graph.routes())
+    scene.prepare(second)
+    scene.flip(second)
+    scene.run()
     send(scene, 10)
     assert len(scene.delivered) == 20
     assert scene.counts_are_exact()
@@ -676,10 +644,10 @@ def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_missed_write
         scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
         scene.nodes["b"].take("d", math.inf)
         scene.nodes["b"].take("c", math.inf)
-    scene.prepare(second)
     cells, copies = scene.nodes["b"].cells(COUNT.id), []
     snapshot = cells.snapshot
     monkeypatch.setattr(cells, "snapshot", lambda: copies.append(1) or snapshot())
+    scene.prepare(second)
     scene.traffic(0 if has_missed_writes else 5)
     scene.flip(second)
     scene.run(scene.rng, steps=1000 * has_missed_writes)
@@ -690,7 +658,6 @@ def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_missed_write
     assert len(scene.delivered) == scene.sent
 
 
-@pytest.mark.xfail(reason="The owner's gate waits for its first receipt.", raises=AssertionError, strict=True)
 def test_flows_go_on_while_a_new_standby_is_sent_the_cells():
     """The whole copy is large and its links are slow, so it stays in them, with all that is behind it."""
 
@@ -699,14 +666,14 @@ def test_flows_go_on_while_a_new_standby_is_sent_the_cells():
             scene.step(*links[0])
 
     def is_a_copy(item):
-        return isinstance(item, Writes) and item.replace
+        return isinstance(item, Writes) and item.updates[0].since is None
 
-    alone = Graph(1, registers=(COUNT,))
-    run = alone.add("b", Run(0, 1), {2: (alone.add("east", Deliver(2)),)})
-    alone.add("west", Ingress(1, (1.0,)), {0: (alone.add("a", Forward(), {0: (run,)}),)})
-    scene, second = Scene(alone.routes()), stateful(2, "b")
+    scene, second = Scene(alone(1, "b")), stateful(2, "b")
     send(scene, 10)
-    scene.prepare(second)
+    for name, routes in second.items():
+        scene.install(name, routes)
+    settle()
+    assert scene.progress(2)["d"].is_catching_up
     scene.flip(second)
     settle()
     scene.send("west", VNI, frame(0, scene.sent))
@@ -733,8 +700,8 @@ def test_links_that_carry_only_register_writes_come_back_after_every_break():
     run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
     graph.add("d", Run(0, 1, standby=True))
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
-    graph.stream("bd", Export((COUNT,), relays=0), (COUNT,))
-    graph.stream("bcd", Export((), witness_of=(COUNT,), relays=1), (COUNT,))
+    graph.stream("bd", Purpose.WRITES)
+    graph.stream("bcd", Purpose.WITNESS, arbiter="c")
     scene = Scene(graph.routes())
     for _ in range(3):
         fence(scene, "b")

@@ -135,3 +135,14 @@ def stateful(generation, owner, *, after=None, between="", **options):
     earlier = (ReplicaSet(("b", "d"), number) for number in range(1, generation))
     graph.earlier_holders = tuple(earlier if after is None else after)
     return graph.routes()
+
+
+def alone(generation, owner, *, after=(), hand_overs=(), **options):
+    """The owner is b or d, and has no standby. `hand_overs` are the paths from earlier holders to it."""
+    graph = Graph(generation, registers=(COUNT,), **options)
+    run = graph.add(owner, Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("a", Forward(), {0: (run,)}),)})
+    for path in hand_overs:
+        graph.stream(path, Purpose.HAND_OVER)
+    graph.earlier_holders = tuple(after)
+    return graph.routes()

@@ -123,6 +123,7 @@ class Network:
         self.digests = {}
         self.paused = set()
         self.down = set()
+        self.severed = set()
         self._last_segments = set()
         self.nodes = {name: self._boot(name) for name in fabric.neighbours}
 
@@ -184,6 +185,11 @@ class Network:
         self.pump(a)
         self.pump(b)
 
+    def sever(self, a, b):
+        """Cuts a link, which takes no new session until `severed` is cleared."""
+        self.severed.add(frozenset((a, b)))
+        self.cut(a, b)
+
     def busy_links(self):
         return [link for link in self.queues if link[1] not in self.paused]
 
@@ -213,7 +219,7 @@ class Network:
                 self._heed(name, notice)
             node.export()
             for neighbour in list(node.waiting):
-                if neighbour in self.down or name in self.down:
+                if neighbour in self.down or name in self.down or frozenset((name, neighbour)) in self.severed:
                     node.end_session(neighbour)
                 elif items := node.take(neighbour, 0 if neighbour in self.paused else math.inf):
                     self.queues.setdefault((name, neighbour), deque()).extend(items)

@@ -162,15 +162,16 @@ class Pair(msgspec.Struct, frozen=True, array_like=True):
     """What a holder tells the other, and the arbiter.
 
     It `asks` for the vote of its `round`. If it `was_alone` before this generation, it is to get that even
-    if the other holder is in touch. A standby `wants_to_run` the packets that have come to it, and may once
-    it has the stamp that the owner has `yielded_at`. With `closed_at`, a holder will run no packet again. One
-    that `is_stuck` runs none and sends no receipt.
+    if the other holder is in touch. One that `has_won` the vote, or a standby that `wants_to_run` its
+    packets, begins once it has the stamp that the other has `yielded_at`. With `closed_at`, a holder will run
+    no packet again. One that `is_stuck` runs none and sends no receipt.
     """
 
     round: int
     has_base: bool
     asks: bool
     was_alone: bool
+    has_won: bool
     wants_to_run: bool
     yielded_at: Stamp | None
     closed_at: Stamp | None

@@ -1,6 +1,7 @@
 """One node's share of one generation, and which of its edges are still open."""
 
 import enum
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -79,7 +80,7 @@ class Gate:
     """
 
     runs: list["Vertex"]
-    bytes_per_s: float
+    bytes_per_s: float = math.inf
     unstamped: list[Batch] = field(default_factory=list)
     lots: deque[Lot] = field(default_factory=deque)
     is_open: bool = False

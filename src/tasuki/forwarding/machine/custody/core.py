@@ -182,8 +182,7 @@ class Custody:
     def _take_receipt(self, holder: Holder, receipt: Receipt) -> bool:
         """Say whether it needs no review."""
         is_of_the_same_term = holder.receipt.term == receipt.stamp.term
-        if holder.gate:
-            holder.gate.bytes_per_s = receipt.bytes_per_s or math.inf
+        holder.bytes_per_s = receipt.bytes_per_s
         holder.take_receipt(receipt.stamp)
         return is_of_the_same_term and holder.role is Role.RUNNING
 

@@ -4,7 +4,7 @@
 
 1. It begins only on a *base*: cells of this generation, or those that conclude all earlier ones.
 2. In a paired round only one holder runs packets, behind its gate. That is the one which began the round,
-   until the owner *yields* to a standby that has all its writes.
+   until it *yields* to the other, which must have all its writes.
 3. It goes on alone only with the arbiter's vote for its own round.
 4. It stops as soon as it hears of a later term, and sends no receipt once it is over.
 
@@ -15,6 +15,7 @@ needs no vote, so both its holders may run for a while.
 """
 
 import enum
+import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from tasuki.forwarding.machine.custody.copies import Copy
@@ -73,9 +74,10 @@ class Holder:
         self.has_base = False
         self.vote = Vote()
         self.receipt = UNUSED
+        self.bytes_per_s = math.inf  # Of the slowest link to the other holder, by the last receipt.
         self._node, self._gates, self._transfers = node, gates, transfers
         self._needs_votes = any(copy.is_the_tenants for copy in copies)
-        self.gate = Gate(list(runs), ends[0].bytes_per_s) if self._needs_votes and ends and runs else None
+        self.gate = Gate(list(runs)) if self._needs_votes and ends and runs else None
         self._round = 0
         self._written = UNUSED
         self._was_alone = False
@@ -121,6 +123,7 @@ class Holder:
             has_base=self.has_base,
             asks=self.asks,
             was_alone=self._insists,
+            has_won=self._has_won and bool(self.runs),
             wants_to_run=self.role is Role.FOLLOWING and any(run.held for run in self.runs),
             yielded_at=self._yielded_at,
             closed_at=self._closed_at,
@@ -136,8 +139,12 @@ class Holder:
             return Duty.BUFFER
         if self.role is Role.WAITING:
             return Duty.HOLD
+        if self.end_in_use is None and self._needs_votes:
+            # Once it has refused packets it takes no more on a hope. They could be stuck here, and overtaken.
+            has_refused = any(run.duty is Duty.BUFFER for run in self.runs)
+            return Duty.HOLD if self._awaits_a_vote and not has_refused else Duty.BUFFER
         if self.end_in_use is None:
-            return Duty.HOLD if self._awaits_a_vote or not self._needs_votes else Duty.BUFFER
+            return Duty.HOLD
         if self.role is Role.RUNNING:
             return Duty.RUN
         if self.is_owner:
@@ -179,8 +186,8 @@ class Holder:
 
     @property
     def asks(self) -> bool:
-        """A standby that cannot run packets asks only to conclude the generation, or it would stop them."""
-        has_a_use = bool(self.runs) or self.generation.superseded
+        """A standby that no packet can reach asks only to conclude the generation, or it would stop them."""
+        has_a_use = self.is_owner or self.generation.superseded or any(run.entry.sources for run in self.runs)
         is_undecided = self.role in _PAIRED or (self.role is Role.OVER and not self.standing.is_decisive)
         may_ask = self._needs_votes and has_a_use and self.generation.awake and is_undecided
         return may_ask and (self.end_in_use is None or self._insists)
@@ -309,6 +316,9 @@ class Holder:
         pairs = [pair for pair in self._partners() if pair.round == self._round]
         if not self.runs or not self.has_base or self.is_replaced:
             return
+        is_its_turn = any(pair.yielded_at == own for pair in pairs)
+        if self._has_won and self.role is Role.FOLLOWING and self._hears_of_a_runner and not is_its_turn:
+            return  # The vote has crossed a repair. To use it before the other yields would drop its packets.
         if self._has_won and self.role in (Role.RUNNING, Role.FOLLOWING):
             self._start_running(Role.ALONE, Stamp(number, self._round + 1, 0))
         elif self._takes_over_without_a_vote:
@@ -319,11 +329,15 @@ class Holder:
             if self.receipt.term == own.term and self.end_in_use and not self.generation.superseded:
                 self._round = own.round + 1
                 self._start_running(Role.RUNNING, Stamp(number, self._round, 0))
-        elif self.role is Role.RUNNING and self.is_owner and any(pair.wants_to_run for pair in pairs):
+        elif self.role is Role.RUNNING and any(p.has_won or (p.wants_to_run and self.is_owner) for p in pairs):
             self._yielded_at = own
             self._become(Role.FOLLOWING)
-        elif self.role is Role.FOLLOWING and any(pair.yielded_at == own for pair in pairs):
+        elif self.role is Role.FOLLOWING and is_its_turn:
             self._start_running(Role.RUNNING, own._replace(serial=own.serial + 1))
+
+    @property
+    def _hears_of_a_runner(self) -> bool:
+        return any(end.peer.runs(self.copies[0].id) for end in self.ends if end.peer and not end.is_broken)
 
     @property
     def _takes_over_without_a_vote(self) -> bool:
@@ -341,7 +355,7 @@ class Holder:
         """End a superseded holder once neither it nor the other can have another packet to run."""
         if not self.generation.superseded:
             return
-        if self.gate and self.duty is Duty.BUFFER:
+        if self.gate and self.duty is Duty.BUFFER and not self._awaits_a_vote:
             self._gates.empty(self.gate, is_safe=False)
         if not all(run.closed for run in self.runs):
             return
@@ -374,6 +388,7 @@ class Holder:
             self._unreceipted.append(updates)
         self._transfers.feed_later_holders(updates, self.generation.number)
         if self.gate and not self.gate.is_open:
+            self.gate.bytes_per_s = min(self.bytes_per_s, end.bytes_per_s if end else math.inf)
             self._gates.add_lot(self.gate, stamp, sum(len(each.cells) for each in updates), on_outcome)
         elif on_outcome:
             on_outcome(True)

@@ -68,6 +68,8 @@ class Voter(Relay):
         self._has_lost = {False: False, True: False}  # By whether that holder's messages go back.
 
     def take(self, message: StreamMessage) -> None:
+        if all(self._has_lost.values()) and not isinstance(message, Broken):
+            self._has_lost[not message.goes_back] = False  # It may have been cut off itself, so it tries again.
         self._has_lost[message.goes_back] = isinstance(message, Broken)
         if isinstance(message, Broken):
             message = replace(message, is_past_the_arbiter=True)
