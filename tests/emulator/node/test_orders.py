@@ -3,10 +3,11 @@
 import asyncio
 
 import pytest
-from tasuki.forwarding.machine.registers import ORDERS_LAST_S
+from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
 
 from tasuki.forwarding import Phase
-from tests.support.graphs import COUNT, stateful
+from tasuki.forwarding.terms import ReplicaSet
+from tests.support.graphs import alone, COUNT, stateful
 from tests.support.waiting import until
 
 
@@ -29,10 +30,18 @@ async def written_and_counted(start_rig, value):
 
 
 @pytest.mark.parametrize("value", [0, 5])
-@pytest.mark.parametrize("earlier", ["b", ""], ids=["handed over", "replicated"])
-async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(start_rig, earlier, value):
-    rig = await written_and_counted(start_rig, value)
-    await rig.flip(stateful(2, "d", earlier=earlier, deliver_to=rig.deliver_to))
+@pytest.mark.parametrize("way", ["handed over", "replicated"])
+async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(start_rig, way, value):
+    if way == "replicated":
+        rig = await written_and_counted(start_rig, value)
+        await rig.flip(stateful(2, "d", deliver_to=rig.deliver_to))
+    else:
+        rig, moved = await start_rig(), {"after": [ReplicaSet(("b",), 1)], "hand_overs": ["bad"]}
+        await rig.flip(alone(1, "b", deliver_to=rig.deliver_to))
+        await write(rig.nodes["b"], 1, value)
+        await rig.traffic(1)
+        await rig.all_delivered()
+        await rig.flip(alone(2, "d", **moved, deliver_to=rig.deliver_to))
     await rig.reach(1, Phase.CLOSED)
     await until(lambda: COUNT.id in rig.progress(2)["d"].confirmed)
     await write(rig.nodes["d"], 2, value, at_s=1)

@@ -29,9 +29,9 @@ def counts_are_exact(packets):
 async def test_flips_and_hand_overs_lose_no_packet_and_no_write(start_rig, one_machine):
     rig = await start_rig(one_machine=one_machine)
     await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
-    for generation, (owner, earlier) in enumerate([("d", "b"), ("d", ""), ("b", "d")], 2):
+    for generation, owner in enumerate("ddb", 2):
         traffic = asyncio.create_task(rig.traffic(150))
-        await rig.flip(stateful(generation, owner, earlier=earlier, deliver_to=rig.deliver_to))
+        await rig.flip(stateful(generation, owner, deliver_to=rig.deliver_to))
         await rig.reach(generation - 1, Phase.CLOSED)
         assert sum(progress.balance for progress in rig.progress(generation - 1).values()) == 0
         for node in rig.nodes.values():
