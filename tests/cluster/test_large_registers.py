@@ -91,7 +91,7 @@ def test_the_registers_that_serve_are_read_behind_a_held_edit(tmp_path):
 
 def test_registers_that_an_earlier_version_saved_become_pages():
     cells = {0: b"\x05", 70_000: b"\x01" + bytes(8) + b"\x02", 70_001: b""}
-    registers = [{"id": "app@1:wide.1", "width_bits": 80}]
+    registers = [{"id": "app@1:wide.1", "width_bits": 80, "size": 80_000}]
     stored = {
         schema.VERSION_KEY: b"3",
         "releases/1": msgspec.msgpack.encode({"build": {"chain": {"segments": [{"registers": registers}]}}}),

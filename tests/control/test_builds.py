@@ -44,10 +44,44 @@ def test_a_register_keeps_its_cells_through_edits_of_entries_and_of_tables():
     assert register_ids(compiled(deployment(10, size=128), first)) == register_ids(first)
 
 
-def test_a_register_that_changes_its_size_starts_afresh():
-    first, wider = compiled(deployment(10)), deployment(10)
-    wider["program"]["register_arrays"][0]["size"] *= 2
-    assert register_ids(compiled(wider, first)).isdisjoint(register_ids(first))
+def reshaped(**register) -> dict:
+    document = deployment(10)
+    document["program"]["register_arrays"][0].update(register)
+    return document
+
+
+def losses(result: Compiled) -> list[tuple[str, str]]:
+    return [(reason.code, *reason.subjects) for reason in result.build.lost_cells]
+
+
+@pytest.mark.parametrize(
+    ("change", "codes"),
+    [
+        ({"size": 8, "bitwidth": 32}, []),
+        ({"size": 2}, ["cells_lost"]),
+        ({"size": 2, "bitwidth": 8}, ["cells_lost", "bits_lost"]),
+    ],
+)
+def test_a_register_keeps_its_cells_in_another_shape_and_what_it_loses_is_named(change, codes):
+    first = compiled(deployment(10))
+    second = compiled(reshaped(**change), first)
+    assert register_ids(second) == register_ids(first)
+    assert losses(second) == [(code, "ingress.latest") for code in codes]
+    assert not losses(compiled(reshaped(**change), second))
+
+
+def test_arrays_that_are_gone_and_counters_that_shrink_are_named():
+    renamed = json.loads(json.dumps(deployment(10)).replace("ingress.latest", "ingress.last"))
+    renamed["program"]["counter_arrays"][0]["size"] = 2
+    found = losses(compiled(renamed, compiled(deployment(10))))
+    assert found == [("cells_lost", "ingress.seen"), ("array_removed", "ingress.latest")]
+
+
+def test_undoing_a_held_widening_loses_nothing():
+    serving = compiled(deployment(10))
+    assert not losses(
+        compiled(deployment(10), serving, compiled(reshaped(bitwidth=32), serving), is_paused=True)
+    )
 
 
 def test_new_entries_go_into_the_same_segments_if_they_fit_beside_the_old():
@@ -74,22 +108,31 @@ def test_undoing_an_edit_that_never_served_keeps_the_register():
     assert register_ids(compiled(deployment(10), serving, held)) == register_ids(serving)
 
 
-def test_presets_of_0_start_a_register_afresh_only_if_it_began_with_others():
-    for before, keeps in [(deployment(10), True), (preset(deployment(10), 5), False)]:
-        first = compiled(before)
-        zeroed = compiled(preset(deployment(10), 0), first)
-        assert (register_ids(zeroed) == register_ids(first)) == keeps
-        assert not any(p4.presets_in_bank(zeroed.blobs[bank]) for bank in zeroed.build.banks)
-        for later in (deployment(10), preset(deployment(10), 0)):
-            assert register_ids(compiled(later, first, zeroed)) == register_ids(zeroed)
+def presets_in(result: Compiled) -> dict[int, int]:
+    banks = (p4.presets_in_bank(result.blobs[bank]) for bank in result.build.banks)
+    return {index: value for bank in banks for index, value in bank.get("ingress.latest", {}).items()}
 
 
-def test_presets_of_0_that_an_older_tasuki_ignored_never_empty_the_register():
+def test_presets_of_0_replace_others():
+    first = compiled(preset(deployment(10), 5))
+    zeroed = compiled(preset(deployment(10), 0), first)
+    assert (register_ids(zeroed), presets_in(zeroed)) == (register_ids(first), {})
+    assert not presets_in(compiled(deployment(10), first, zeroed))
+
+
+def test_presets_that_are_not_given_again_are_cast_to_the_new_shape():
+    first = compiled(preset(deployment(10), 0x1234))
+    assert presets_in(compiled(reshaped(size=2, bitwidth=8), first)) == {0: 0x34, 1: 0x34}
+
+
+def test_a_version_that_is_split_again_keeps_its_presets_whatever_its_document_says():
+    """Tasuki 0.3.0 ignored presets that were all 0."""
     old = compiled(preset(deployment(10), 5))
-    old = replace(old, build=replace(old.build, compiler=0))
-    split_again = compiled(preset(deployment(10), 0), old)
-    edited = compiled(preset(deployment(10), 0), compiled(deployment(10), split_again))
-    assert register_ids(old) == register_ids(split_again) == register_ids(edited)
+    request = read_request("a", json.dumps(preset(deployment(10), 0)).encode())
+    limits, build = first_limits(Network(FABRIC), request.service), replace(old.build, compiler=0)
+    job = CompileJob("a@0", "a", 1, request.digest, limits, (build,), 0.2, own_build=build)
+    again = compile_version(job, request, old.blobs, Segment)
+    assert (again.build.registers, presets_in(again)) == (build.registers, presets_in(old))
 
 
 def test_a_version_number_that_a_restore_brings_round_again_gets_another_counter_epoch():
@@ -107,7 +150,7 @@ def test_a_version_that_is_split_again_keeps_its_own_counter_epoch(version, is_p
     builds = first.build, saved.build
     own = builds[version - 1]
     job = CompileJob("a@0", "a", version, request.digest, limits, builds, 0.2, is_paused=is_paused)
-    job = replace(job, own_counter_epoch=own.counter_epoch)
+    job = replace(job, own_counter_epoch=own.counter_epoch, own_build=own)
     again = compile_version(job, request, first.blobs | saved.blobs, Segment).build
     assert (again.counter_epoch, again.registers) == (own.counter_epoch, own.registers)
 
@@ -115,8 +158,8 @@ def test_a_version_that_is_split_again_keeps_its_own_counter_epoch(version, is_p
 def test_undoing_held_presets_keeps_the_register():
     serving = compiled(deployment(10))
     held = compiled(preset(deployment(10), 5), serving)
-    assert register_ids(compiled(deployment(10), serving, held, is_paused=True)) == register_ids(serving)
-    assert register_ids(compiled(deployment(10), serving, held)) == register_ids(held)
+    assert compiled(deployment(10), serving, held, is_paused=True).build.registers == serving.build.registers
+    assert compiled(deployment(10), serving, held).build.registers == held.build.registers
 
 
 def test_a_register_keeps_its_presets_through_an_edit_that_gives_none():
@@ -139,7 +182,7 @@ def test_presets_that_a_register_is_given_while_it_is_only_declared_start_it():
 
 
 def test_the_cells_that_unused_registers_keep_are_bounded(monkeypatch):
-    monkeypatch.setattr("tasuki.control.builds.MOST_UNUSED_REGISTER_BYTES", 8, raising=False)
+    monkeypatch.setattr("tasuki.control.inheritance.MOST_UNUSED_REGISTER_BYTES", 8)
     (reason,) = compiled(only_declaring(), compiled(deployment(10))).reasons
     assert reason.subjects == ("ingress.latest",)
 

@@ -274,7 +274,7 @@ def test_a_controller_sets_a_value_set_and_keeps_its_entries(new_switch):
     assert controller.write((MODIFY, value_set(4))) == ["OK"] and special_kinds() == [4]
 
 
-def test_presets_are_where_a_register_starts_and_only_other_presets_start_it_again(new_switch):
+def test_presets_are_where_a_register_starts_and_only_other_presets_set_its_cells(new_switch):
     def presets(value: int) -> dict:
         return {"register_entries": [{"register": "ingress.presets", "value": value}]}
 

@@ -74,7 +74,7 @@ def test_a_commit_clears_a_register_that_its_pipeline_only_declares(switch):
     assert controller.read(cell(0)) == [cell(0)]
 
 
-def test_a_register_that_serves_is_read_behind_a_held_version_that_starts_it_afresh(new_switch):
+def test_a_register_that_serves_is_read_behind_a_held_version_that_changes_its_presets(new_switch):
     def presets(value: int) -> dict:
         return {"register_entries": [{"register": "ingress.added", "value": value}]}
 

@@ -24,6 +24,7 @@ class Cells:
         self.switch = switch
         self.values: dict[str, int] = {}
         self.changed: set[str] = set()
+        self.taken_up_by = None
 
     def add_one(self, key: str) -> int:
         self.values[key] = self.values.get(key, 0) + 1

@@ -72,11 +72,18 @@ class Runner:
     """Leaves a note with the checker of each packet that it runs."""
 
     process: Callable[[int, bytes], tuple[int, bytes, int]]
+    take_up_registers: Callable[[], None]
     waiting_copies = 0
 
     @staticmethod
     def meet(revision: int, _stamps: bool) -> int:
         return revision
+
+
+def take_up(binding: Binding, cells) -> None:
+    """Any edit may have changed a register's shape or presets, so every version must take its cells up."""
+    for register in binding.registers:
+        cells[register.name].taken_up_by = binding
 
 
 class Promises:
@@ -126,12 +133,14 @@ class Promises:
                 packet.at_first_switch = packet.at_first_switch or sighting
 
     def runner(self, _process, binding: Binding, cells) -> Runner:
-        return Runner(lambda _port, frame: self.run(binding, cells, frame))
+        return Runner(lambda _port, frame: self.run(binding, cells, frame), lambda: take_up(binding, cells))
 
     def run(self, binding: Binding, cells, frame: bytes) -> tuple[int, bytes, int]:
         packet = self._packet(frame)
         packet.trail.append((binding.segment, binding.bank))
         for register in binding.registers:
+            is_its_own = cells[register.name].taken_up_by == binding
+            expect(is_its_own, ONE_VERSION, f"{packet} met {register.id} in another version's shape")
             self.seen[register.id].append(cells[register.name].add_one("packets"))
             self.met[register.id].append(packet)
             flow = *packet.flow, packet.passes

@@ -18,7 +18,7 @@ from tasuki.p4 import Call, KeySignature, Masked, Parameter, TableSignature
 from tasuki.rollout import Build, Caller, Submission, reconciler
 from tasuki.writes import Write, Writer, compact, writer
 from tests.simulator.control import Leader
-from tests.simulator.promises import DURABLE, ONE_VERSION, PROGRESS, Promises, expect
+from tests.simulator.promises import DURABLE, ONE_VERSION, PROGRESS, Promises, expect, take_up
 from tests.simulator.world import World
 
 HISTORY_S = 1.0
@@ -73,6 +73,9 @@ class Runner:
     revision: int = 0
 
     waiting_copies = 0
+
+    def take_up_registers(self) -> None:
+        take_up(self.binding, self.cells)
 
     def meet(self, revision: int, stamps: bool) -> int | None:
         self.revision = choose_revision(revision, self, stamps=stamps)

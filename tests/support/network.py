@@ -99,6 +99,9 @@ class SigningSegment:
     def meet(self, revision, _stamps):
         return revision
 
+    def take_up_registers(self):
+        pass
+
     def process(self, _port, data):
         packet = read_frame(data)
         counts = {name: cells.increment(packet.flow) for name, cells in self._cells.items()}

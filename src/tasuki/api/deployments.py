@@ -62,6 +62,8 @@ class Acknowledgement(Document):
     metadata_bytes: int
     discarded_writes: int = 0
     """How many writes had been made to the entries that this version's own replace."""
+    warnings: tuple[Reason, ...] = ()
+    """One for each register, counter or meter that loses cells or bits with this version, or is gone."""
 
 
 class Deployment(Document):

@@ -240,8 +240,9 @@ def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
             yield Change(sign, f"entries of {table}", f"{', '.join(details)}; {len(now):,} in all")
     for register in sorted({*old.presets, *new.presets}):
         if old.presets.get(register) != new.presets.get(register):
-            detail = "it starts afresh" + ("" if register in old.presets else ", unless it began with these")
-            yield Change("~", f"presets of {register}", detail if register in new.presets else "")
+            had, given = old.presets.get(register, {}), new.presets.get(register)
+            count = 0 if given is None else len({index for index, _ in had.items() ^ given.items()})
+            yield Change("~", f"presets of {register}", f"it sets {count:,} of its cells" if count else "")
 
 
 def _of_services(old: Service, new: Service) -> Iterator[Change]:

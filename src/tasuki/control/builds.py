@@ -1,13 +1,14 @@
 """Compiles a version into named segments and their banks. It runs in a solver process."""
 
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Protocol
 
 import msgspec
 
+from tasuki.control.inheritance import inherit_arrays
 from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
@@ -15,35 +16,29 @@ from tasuki.entries.groups import check_groups
 from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import Register, cell_words, preset_of
 from tasuki.p4 import (
-    BUCKETS_PREFIX,
     FAN_OUT_TABLES,
     Entries,
     Program,
     Settings,
     find_omissions,
     fit_together,
-    is_added,
     load_entries,
     load_externs,
     load_profiles,
     load_program,
     load_segment,
-    presets_in_bank,
     read_settings,
     signature_of,
     unused_rows,
     unused_tables,
 )
-from tasuki.p4.metering.buckets import MOST_RESIZABLE_CELLS
 from tasuki.p4.presets import write_presets
 from tasuki.p4runtime.p4info import packet_out_fields
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
 from tasuki.split import (
-    RegisterShape,
     Segment,
     Split,
     segment_entries,
@@ -63,8 +58,6 @@ class Target(Protocol):
 
 TargetCompiler = Callable[[Program], Target]
 """What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
-
-MOST_UNUSED_REGISTERS, MOST_UNUSED_REGISTER_BYTES = 1024, 64 << 20
 
 
 def blobs_needed(job: CompileJob) -> set[str]:
@@ -125,15 +118,13 @@ def compile_version(
         return found
     program, entries, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
-    shapes = [shape for segment in result.segments for shape in segment.registers]
     heir = _as_heir(job, kept)
-    registers = {shape: _register(heir, shape, entries.presets.get(shape.name)) for shape in shapes}
-    unused = _unused_registers(heir, program, entries, shapes)
-    if refusal := _refuse_if_too_large(unused):
-        return refusal
-    kept_presets = _earlier_presets(job, blobs, {register.id for register in (*registers.values(), *unused)})
-    entries = replace(entries, presets={**kept_presets, **entries.presets})
-    idle = {each.name: entries.presets[each.name] for each in unused if each.name in entries.presets}
+    shapes = [shape for segment in result.segments for shape in segment.registers]
+    arrays = inherit_arrays(heir, blobs, program, shapes, entries.presets)
+    if isinstance(arrays, Refusal):
+        return arrays
+    entries = replace(entries, presets=arrays.presets)
+    idle = {each.name: entries.presets[each.name] for each in arrays.unused if each.presets}
     idle_bank = msgspec.json.encode({"register_entries": write_presets(idle)}) if idle else b""
     banks = segment_entries(program, result, entries)
     try:
@@ -145,7 +136,7 @@ def compile_version(
         ChainSegment(
             _segment_id(job, segment, partial(fits_beside, segment, bank)),
             segment.needs,
-            tuple(registers[shape] for shape in segment.registers),
+            tuple(arrays.used[shape.name] for shape in segment.registers),
         )
         for segment, bank in zip(result.segments, banks, strict=True)
     )
@@ -162,11 +153,12 @@ def compile_version(
         banks=tuple(map(digest, banks)),
         catalog=digest(catalog),
         lineage=kept.lineage if kept else job.version,
-        unused_registers=unused,
+        unused_registers=arrays.unused,
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(heir),
-        zeroed_registers=_zeroed_registers(job, (*registers.values(), *unused), entries),
+        counter_sizes=arrays.counter_sizes,
+        lost_cells=arrays.lost_cells,
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
@@ -280,46 +272,6 @@ def _fits_beside(
     return other is not None and fit_together(program, bank, other, written_here)
 
 
-def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] | None) -> Register:
-    """Identify a register. It keeps its id, and so its cells, while it keeps its name, width and size.
-
-    Presets other than those that it began with make it a new one. Traffic may come to this build from any
-    earlier one, so all are searched: the latest first, or the one that serves if a pause holds the others.
-    """
-    beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
-    is_zeroed = presets is not None and not presets  # It differs from other presets, and not from none.
-    beginning = "+0" if is_zeroed else beginning
-    new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
-    began_with_this_version = any(each.id == new_id for build in job.earlier for each in build.registers)
-    sources = () if job.clears_arrays or began_with_this_version else job.earlier
-    for build in sources if job.is_paused else reversed(sources):
-        for register in build.registers:
-            began_alike = register.id.endswith(beginning) or (is_zeroed and _may_be_zeroed(build, register))
-            if _can_become(register, shape) and began_alike:
-                return replace(register, size=shape.size, writes_per_packet=shape.writes_per_packet)
-    return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
-
-
-def _can_become(register: Register, shape: RegisterShape) -> bool:
-    """Say whether a register's cells suit a shape. A meter's buckets suit one of another size too."""
-    if (register.name, register.width_bits) != (shape.name, shape.width_bits):
-        return False
-    is_resizable = (
-        shape.name.startswith(BUCKETS_PREFIX) and max(register.size, shape.size) <= MOST_RESIZABLE_CELLS
-    )
-    return is_resizable or register.size == shape.size
-
-
-def _may_be_zeroed(build: Build, register: Register) -> bool:
-    """Say whether presets of 0 are no change to a register. Tasuki 0.3.0 ignored them, and kept no record."""
-    return not register.has_presets or build.is_outdated or register.id in build.zeroed_registers
-
-
-def _zeroed_registers(job: CompileJob, registers: Iterable[Register], entries: Entries) -> tuple[str, ...]:
-    earlier = {each for build in job.earlier for each in build.zeroed_registers}
-    return tuple(each.id for each in registers if each.id in earlier or entries.presets.get(each.name) == {})
-
-
 def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
     """Leave out the builds on the other side of a clearing, where it is known on which side this one is."""
     epoch = job.own_counter_epoch
@@ -335,47 +287,3 @@ def _counter_epoch(job: CompileJob) -> int:
     if job.own_counter_epoch is not None:
         return job.own_counter_epoch
     return job.earlier[0 if job.is_paused else -1].counter_epoch if job.earlier else 0
-
-
-def _unused_registers(
-    job: CompileJob, program: Program, entries: Entries, used: Sequence[RegisterShape]
-) -> tuple[Register, ...]:
-    """List the registers that a program declares and does not use, if they have cells or presets."""
-    earlier, unused = {register.id for build in job.earlier for register in build.registers}, []
-    for name, array in sorted(program.arrays.items()):
-        shape = RegisterShape(name, array.bits, array.size)
-        if array.kind == "register" and not is_added(name) and shape not in used:
-            unused.append(_register(job, shape, entries.presets.get(name)))
-    return tuple(register for register in unused if register.id in earlier or register.has_presets)
-
-
-def _refuse_if_too_large(unused: Sequence[Register]) -> Refusal | None:
-    """No switch's room bounds these, and the leader keeps their cells."""
-    remedy = "Stop declaring those whose cells are no longer needed."
-    if len(unused) > MOST_UNUSED_REGISTERS:
-        message = f"{len(unused)} unused registers would keep cells, and {MOST_UNUSED_REGISTERS} may."
-        return Refusal((Reason("registers", message, len(unused), MOST_UNUSED_REGISTERS, remedy=remedy),))
-    size_bytes = sum(register.size * cell_words(register.width_bits) * 8 for register in unused)
-    if size_bytes <= MOST_UNUSED_REGISTER_BYTES:
-        return None
-    names = tuple(register.name for register in unused)
-    message = f"Its {len(names)} registers that no table uses would keep {size_bytes >> 20} MiB of cells."
-    reason = Reason(
-        "registers", message, size_bytes, MOST_UNUSED_REGISTER_BYTES, subjects=names, remedy=remedy
-    )
-    return Refusal((reason,))
-
-
-def _earlier_presets(
-    job: CompileJob, blobs: Mapping[str, bytes], register_ids: set[str]
-) -> dict[str, Mapping[int, int]]:
-    """Return, by name, the presets that these registers began with. They last for as long as the id does."""
-    presets: dict[str, Mapping[int, int]] = {}
-    for build in job.earlier:
-        held = zip((segment.registers for segment in build.chain.segments), build.banks, strict=True)
-        for registers, bank in (*held, (build.unused_registers, build.unused_presets)):
-            names = {register.name for register in registers if register.id in register_ids}
-            if names and bank in blobs:
-                given = presets_in_bank(blobs[bank])
-                presets.update({name: given[name] for name in names & given.keys()})
-    return presets

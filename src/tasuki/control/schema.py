@@ -94,7 +94,33 @@ _STEPS_TO_4: list[Callable[[Tables], None]] = [
 ]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
-_STEPS_TO_5: list[Callable[[Tables], None]] = []
+
+def _describe_saved_cells(tables: Tables) -> None:
+    """Have each saved page say its register's shape, and each register its presets' digest.
+
+    An id that ended in `+` and a digest named a register with presets. Which those were, no page recorded.
+    """
+    registers = {}
+    for release in tables["releases"].values():
+        build = release["build"]
+        build.pop("zeroed_registers", None)
+        used = (each for segment in build["chain"]["segments"] for each in segment.get("registers", ()))
+        for register in (*used, *build.get("unused_registers", ())):
+            digest = register["id"].rpartition(".")[2].partition("+")[2]
+            register["presets"] = "" if digest == "0" else digest
+            registers[register["id"]] = register
+    saved, tables["saved_cells"] = tables["saved_cells"], {}
+    for register_id in saved.keys() & registers.keys():
+        register, pages = registers[register_id], saved[register_id]
+        # A meter that had shrunk kept the cells beyond its size.
+        size = max([register["size"], *(start + count for start, count, *_ in pages)])
+        form = [[register["width_bits"], size, False], None if register["presets"] else b""]
+        tables["saved_cells"][register_id] = [[*[*page, None][:4], *form] for page in pages]
+
+
+_STEPS_TO_5: list[Callable[[Tables], None]] = [
+    _describe_saved_cells,
+]
 
 _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
     [_adopt_unversioned],

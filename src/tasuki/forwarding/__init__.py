@@ -47,9 +47,8 @@ from tasuki.forwarding.node import (
     Pipeline,
     Progress,
     SenderRule,
-    preset_of,
 )
-from tasuki.forwarding.pages import Page, cell_words, cells_in_a_page
+from tasuki.forwarding.pages import Page, Shape, cell_words, cells_in_a_page
 
 __all__ = [
     "BY_GROUP",
@@ -93,9 +92,9 @@ __all__ = [
     "Rewritten",
     "Run",
     "SenderRule",
+    "Shape",
     "TooBig",
     "cell_words",
     "cells_in_a_page",
     "check_routes",
-    "preset_of",
 ]

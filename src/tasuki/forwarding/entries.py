@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from tasuki.forwarding.pages import Shape
 from tasuki.p4 import PASS_PORT
 
 TO_STANDBY = 0xFFFF
@@ -17,10 +18,10 @@ BY_GROUP = -1
 
 @dataclass(frozen=True, slots=True)
 class Register:
-    """A register array. `id` names its contents, and lasts through edits that keep the next three.
+    """A register array, as one version declares it. `id` names its contents, which last through edits.
 
-    A meter's buckets may also change their size.
-    `writes_per_packet` bounds how many cells one packet can change.
+    `writes_per_packet` bounds how many cells one packet can change. `presets` is a digest of its presets, if
+    it has any.
     """
 
     id: str
@@ -28,11 +29,12 @@ class Register:
     width_bits: int
     size: int
     writes_per_packet: int = field(default=1, compare=False)
+    is_signed: bool = field(default=False, compare=False)
+    presets: str = ""
 
     @property
-    def has_presets(self) -> bool:
-        """Whether it began with presets. Its id then ends in their digest, and else in a version's number."""
-        return "+" in self.id.rpartition(".")[2]
+    def shape(self) -> Shape:
+        return Shape(self.width_bits, self.size, self.is_signed)
 
 
 Rank = tuple[int, ...]

@@ -16,13 +16,6 @@ SHED_EXCESS = "shed_excess"
 NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS)
 """All other counts in a report are of drops."""
 
-Preset = Mapping[int, bytes]
-"""The cells that a register starts with, by index. Values are little-endian, since they may be very wide."""
-
-
-def preset_of(cells: Mapping[int, int]) -> Preset:
-    return {index: value.to_bytes(-(-value.bit_length() // 8), "little") for index, value in cells.items()}
-
 
 @dataclass(frozen=True, slots=True)
 class LoadedSegment:

@@ -88,6 +88,12 @@ class Runner(Protocol):
         Only where it `stamps` may a packet that has none be given one, and that is not on a later pass.
         """
 
+    def take_up_registers(self) -> None:
+        """Gives its cells this version's shapes and presets. That is a write, if they had others.
+
+        To be called before its first packet, once the cells have every write of the earlier versions.
+        """
+
     def process(self, port: int, frame: bytes, /) -> tuple[int | None, bytes, int]:
         """Gives the output port, or None for a drop, the frame, and how many of its bytes are carried."""
 

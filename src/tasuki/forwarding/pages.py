@@ -2,22 +2,86 @@
 
 A register may have millions of cells. A page is small enough that no process falls silent over it, and nobody
 but a reader of single cells ever has to look inside.
+
+An edit may change a register's shape and its presets. So a page says which it was written under, and whoever
+has another version in mind converts it.
 """
 
 import zlib
 from array import array
+from collections.abc import Mapping
+from functools import cache
 from itertools import compress
+from typing import NamedTuple
 
 import msgspec
 
 WORD_BYTES = 8
 _PAGE_WORDS = 1 << 16
 
+Presets = Mapping[int, bytes]
+"""A register's presets that are not 0, by index. Values are little-endian, since they may be very wide."""
 
-class Page(msgspec.Struct, frozen=True, array_like=True):
-    """The `count` cells from `start` on. `packed` is compressed, and has a mark for each and then the values.
+
+class Shape(msgspec.Struct, frozen=True, array_like=True):
+    """What a program declares of a register."""
+
+    width_bits: int
+    size: int
+    is_signed: bool = False
+
+    @property
+    def stride(self) -> int:
+        """The bytes that a cell takes in memory, and in a page."""
+        return cell_words(self.width_bits) * WORD_BYTES
+
+
+class Span(NamedTuple):
+    """Some cells from `start` on, with a mark and a value for each.
 
     A mark is a byte, which is 0 if the cell was never written. A value is whole words, little-endian.
+    `presets` are those that the cells have had, or None if that is not known.
+    """
+
+    start: int
+    marks: bytes
+    values: bytes
+    shape: Shape
+    presets: Presets | None
+
+    @property
+    def indexes(self) -> range:
+        return range(self.start, self.start + len(self.marks))
+
+    def nonzero(self) -> dict[int, int]:
+        """Return the cells that are not 0, by index."""
+        stride = self.shape.stride
+        if stride == WORD_BYTES:
+            words = array("Q", self.values)
+            return dict(zip(compress(self.indexes, words), filter(None, words), strict=True))
+        cells = {}
+        for index in compress(self.indexes, self.marks):
+            at = (index - self.start) * stride
+            if value := int.from_bytes(self.values[at : at + stride], "little"):
+                cells[index] = value
+        return cells
+
+    def cast(self, shape: Shape) -> "Span":
+        """Return the cells that a register of another shape has room for, with their values cast."""
+        count = max(0, min(len(self.marks), shape.size - self.start))
+        values = _cast_values(self.values[: count * self.shape.stride], self.shape, shape)
+        presets = self.presets and cast_presets(self.presets, self.shape, shape)
+        return Span(self.start, self.marks[:count], values, shape, presets)
+
+    def packed(self, booted_us: int | None = None) -> "Page":
+        own = self.presets and {index: self.presets[index] for index in self.indexes if index in self.presets}
+        content = zlib.compress(self.marks + self.values, level=1)
+        return Page(self.start, len(self.marks), content, booted_us, self.shape, pack_presets(own))
+
+
+class Page(msgspec.Struct, frozen=True, array_like=True):
+    """A compressed `Span` of `count` cells, with only the presets of those.
+
     A meter's cells hold times, which count from the time of day `booted_us`.
     """
 
@@ -25,36 +89,21 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     count: int
     packed: bytes
     booted_us: int | None = None
-
-    @classmethod
-    def of(cls, start: int, marks: bytes, values: bytes) -> "Page":
-        return cls(start, len(marks), zlib.compress(marks + values, level=1))
+    shape: Shape = Shape(0, 0)
+    presets: bytes | None = b""
 
     @property
     def stop(self) -> int:
         return self.start + self.count
 
-    def unpacked(self) -> tuple[bytes, bytes]:
-        """Return the marks and the values."""
+    def unpacked(self) -> Span:
         content = zlib.decompress(self.packed)
-        return content[: self.count], content[self.count :]
+        marks, values = content[: self.count], content[self.count :]
+        return Span(self.start, marks, values, self.shape, unpack_presets(self.presets))
 
-    def nonzero(self) -> dict[int, int]:
-        return nonzero_cells(self.start, *self.unpacked())
-
-
-def nonzero_cells(start: int, marks: bytes, values: bytes) -> dict[int, int]:
-    """Return, by index, the cells that are not 0 among those from `start` on."""
-    indexes = range(start, start + len(marks))
-    if len(values) == len(marks) * WORD_BYTES:
-        words = array("Q", values)
-        return dict(zip(compress(indexes, words), filter(None, words), strict=True))
-    stride, cells = len(values) // len(marks), {}
-    for index in compress(indexes, marks):
-        at = (index - start) * stride
-        if value := int.from_bytes(values[at : at + stride], "little"):
-            cells[index] = value
-    return cells
+    def nonzero(self, shape: Shape | None = None) -> dict[int, int]:
+        """Return the cells that are not 0, as they are or cast to another `shape`."""
+        return self.unpacked().cast(shape or self.shape).nonzero()
 
 
 def cell_words(width_bits: int) -> int:
@@ -63,3 +112,67 @@ def cell_words(width_bits: int) -> int:
 
 def cells_in_a_page(width_bits: int) -> int:
     return max(1, _PAGE_WORDS // cell_words(width_bits))
+
+
+def _cast_values(values: bytes, old: Shape, new: Shape) -> bytes:
+    """Cast as P4 does: drop the high bits, or extend with zeros or with the sign.
+
+    It works on the first byte of every cell, then on the second, and so on. No loop goes through the cells.
+    """
+    if old.width_bits == new.width_bits:
+        return values
+    count = len(values) // old.stride
+    cast = bytearray(count * new.stride)
+    sign_byte, sign_bit = divmod(max(old.width_bits - 1, 0), 8)
+    above_the_sign = 0xFE << sign_bit & 0xFF
+    is_negative = [old.is_signed and byte >> sign_bit & 1 for byte in range(256)]
+    extended = bytes(byte | above_the_sign * is_negative[byte] for byte in range(256))
+    signs = values[sign_byte :: old.stride]
+    extension = signs.translate(bytes(0xFF * negative for negative in is_negative))
+    for byte in range(-(-new.width_bits // 8)):
+        if byte < sign_byte:
+            plane = values[byte :: old.stride]
+        else:
+            plane = signs.translate(extended) if byte == sign_byte else extension
+        if (kept_bits := new.width_bits - 8 * byte) < 8:
+            plane = plane.translate(bytes(each % (1 << kept_bits) for each in range(256)))
+        cast[byte :: new.stride] = plane
+    return bytes(cast)
+
+
+def presets_of(cells: Mapping[int, int]) -> Presets:
+    return {index: value.to_bytes(-(-value.bit_length() // 8), "little") for index, value in cells.items()}
+
+
+def cast_presets(presets: Presets, old: Shape, new: Shape) -> Presets:
+    if old.width_bits == new.width_bits and old.size <= new.size:
+        return presets
+
+    @cache
+    def cast(value: bytes) -> bytes:
+        number = int.from_bytes(value, "little")
+        if old.is_signed and number >> old.width_bits - 1:
+            number -= 1 << old.width_bits
+        return (number % (1 << new.width_bits)).to_bytes(new.stride, "little").rstrip(b"\0")
+
+    return {index: cast(value) for index, value in presets.items() if index < new.size and cast(value)}
+
+
+def changed_presets(had: Presets | None, wanted: Presets) -> Presets:
+    """Return the cells to set, so that cells which have `had` some presets come to have the `wanted` ones."""
+    if had is None or had == wanted:
+        return {}
+    changed = {index: value for index, value in wanted.items() if had.get(index) != value}
+    return dict.fromkeys(had.keys() - wanted.keys(), b"") | changed
+
+
+def pack_presets(presets: Presets | None) -> bytes | None:
+    if presets is None:
+        return None
+    return zlib.compress(msgspec.msgpack.encode(presets), level=1) if presets else b""
+
+
+def unpack_presets(packed: bytes | None) -> Presets | None:
+    if packed is None:
+        return None
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=dict[int, bytes]) if packed else {}

@@ -111,6 +111,19 @@ def most_writes(program: Program, register: str) -> int:
     return sum(max(map(writes_in, table.actions), default=0) for table in program.tables().values())
 
 
+def signed_registers(program: Program) -> dict[str, bool]:
+    """Say of each register whether it is an `int<W>`, if that can be told.
+
+    p4c's JSON does not say. It shows in the fields that the register is read into, or else written from.
+    """
+    statements = [each for table in program.tables().values() for each in statements_in(table)]
+    sources = {
+        s.array: s.value for s in statements if isinstance(s, WriteRegister) and isinstance(s.value, Field)
+    }
+    targets = {s.array: s.target for s in statements if isinstance(s, ReadRegister)}
+    return {name: program.type_of(field).signed for name, field in (sources | targets).items()}
+
+
 def implicit_reads(code: Code, program: Program) -> set[Field]:
     """A selector's inputs, the bytes that are counted, and the validity on which anything depends."""
     found: set[Field] = set()

@@ -205,7 +205,10 @@ class Admission:
         if isinstance(outcome, Refusal):
             return outcome
         version = outcome.versions[version_key(edit.deployment, edit.version)]
-        return Receipt(edit.request, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
+        receipt = Receipt(edit.request, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
+        return replace(
+            receipt, warnings=outcome.target(outcome.deployments[edit.deployment]).build.lost_cells
+        )
 
     def _note_cut_short(self, edit: intent.Edit, searches: SearchLog) -> None:
         situation, found = self._now(), (*searches.begun, *searches.inherited)
@@ -384,6 +387,7 @@ class Admission:
             clears_arrays=subject.clears_arrays,
             new_counter_epoch=state.serial if subject.clears_arrays else 0,
             own_counter_epoch=own_epochs[0] if own_epochs else None,
+            own_build=next((each.build for each in releases if each.version == subject.version), None),
         )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:

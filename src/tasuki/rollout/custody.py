@@ -357,16 +357,10 @@ def _replaced(situation: Situation, current: Generation, release: Release | None
     serving = situation.state.release(current.release)
     if serving is None or release is None or release.build.counter_epoch > serving.build.counter_epoch:
         return set()  # A version that clears its counters was asked to clear its registers too.
-    before = {}
-    for segment in serving.chain.segments:
-        before.update({(each.name, each.width_bits, each.size): each.id for each in segment.registers})
-    replaced = set()
-    for segment in release.chain.segments:
-        for register in segment.registers:
-            old_id = before.get((register.name, register.width_bits, register.size), register.id)
-            if old_id != register.id and not register.has_presets:
-                replaced.add(old_id)
-    return replaced
+    before = {each.name: each.id for each in serving.build.registers if _is_the_tenants(each.id)}
+    return {
+        before[each.name] for each in release.build.registers if before.get(each.name, each.id) != each.id
+    }
 
 
 def release_keepers(situation: Situation, current: Generation) -> None:

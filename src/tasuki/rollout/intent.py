@@ -241,6 +241,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
             state.next_serial(),
             edit.restores,
             edit.discarded_writes,
+            warnings=build.lost_cells,
         )
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:

@@ -68,6 +68,8 @@ class CompileJob:
     """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
     own_counter_epoch: int | None = None
     """That of the version, if it has been compiled before, or restores one whose clearing a pause holds."""
+    own_build: Build | None = None
+    """The one among the `earlier` builds that is of this very version, if that is being split again."""
 
 
 @dataclass(frozen=True, slots=True)

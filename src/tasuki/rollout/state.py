@@ -68,6 +68,7 @@ class Receipt:
     serial: int
     restores: int | None = None
     discarded_writes: int = 0
+    warnings: tuple[Reason, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,8 +107,10 @@ class Build:
     packet_out_fields: tuple[tuple[str, int], ...] | None = None
     """The names and widths in the header of a controller's packets, if it has a CPU port."""
     counter_epoch: int = 0
-    zeroed_registers: tuple[str, ...] = ()
-    """The ids of those that count as preset to 0, though they may have begun otherwise under 0.3.0."""
+    counter_sizes: Mapping[str, int] = field(default_factory=dict)
+    """Of its counters that have an index."""
+    lost_cells: tuple[Reason, ...] = ()
+    """One warning for each array that has fewer cells or bits than before this version, or is gone."""
 
     @property
     def registers(self) -> list[Register]:

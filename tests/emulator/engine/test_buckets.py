@@ -31,16 +31,16 @@ def test_so_are_those_of_buckets_that_were_stored(lag_us):
     here, there = (BucketCells(152, 64, lambda at=at: at) for at in (booted_us, booted_us - lag_us))
     here.apply(here.records_for([3, 40], 2 * HOUR_US << 104 | 12345))
     span = here.next_written(0, 64)
-    stored = msgspec.msgpack.encode(here.page_of(span.start, *here.copy_of(span)))
+    stored = msgspec.msgpack.encode(here.page_of(here.copy_of(span)))
     there.restore(msgspec.msgpack.decode(stored, type=Page))
     assert there.nonzero() == {index: p4.later_by(cell, lag_us) for index, cell in here.nonzero().items()}
 
 
 def test_buckets_follow_their_rows_to_other_cells_and_leave_nothing_behind():
-    cells = BucketCells(192, 2)
+    cells = BucketCells(192, 64)
     for index, row in ((0, 7), (1, 8), (2, 9), (50, 10)):
         cells.apply(cells.records_for([index], row << 152 | row))
-    cells.move_to({7: 1, 8: 0, 10: 2, 11: 3})
+    cells.move_to({7: 1, 8: 0, 10: 2, 11: 3}, 4)
     assert cells.nonzero() == {index: row << 152 | row for index, row in ((0, 8), (1, 7), (2, 10))}
 
 
@@ -49,8 +49,8 @@ def test_buckets_follow_their_rows_to_other_cells_and_leave_nothing_behind():
 def test_a_row_that_was_deleted_and_inserted_again_keeps_the_buckets_that_it_last_used(
     earlier, later, earlier_us
 ):
-    cells, emptied = BucketCells(192, 2), 7 << 152 | 9 << 104 | 50
+    cells, emptied = BucketCells(192, 64), 7 << 152 | 9 << 104 | 50
     cells.apply(cells.records_for([earlier], 7 << 152 | earlier_us << 104 | 1))
     cells.apply(cells.records_for([later], emptied))
-    cells.move_to({7: 0})
+    cells.move_to({7: 0}, 2)
     assert cells.nonzero() == {0: emptied}

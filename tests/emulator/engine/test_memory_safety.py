@@ -98,7 +98,7 @@ def test_no_code_or_bank_makes_the_machine_leave_its_memory(batch):
             regions=tuple(bytearray(random.choice([8, 16, 24, 100])) for _ in range(9)),
         )
         loop = NativeLoop(48)
-        loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, Runner(hostile, replica=None)))
+        loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, Runner(hostile, replica=None, registers={})))
         loop.process(0, records)
 
 

@@ -127,7 +127,7 @@ def submit(
         words += (
             f" Its entries replace the earlier ones, and {counted(acknowledged.discarded_writes, 'write')}."
         )
-    session.say(answer, words)
+    session.say(answer, " ".join([words, *(warning.message for warning in acknowledged.warnings)]))
     return True
 
 

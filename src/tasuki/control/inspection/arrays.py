@@ -11,7 +11,16 @@ import contextlib
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Container,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from dataclasses import dataclass
 from functools import lru_cache, partial
 from itertools import islice
@@ -26,6 +35,7 @@ from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.epochs import in_epoch, of_epoch
+from tasuki.forwarding.pages import changed_presets, presets_of
 from tasuki.p4 import presets_in_bank
 from tasuki.rollout import (
     AdminState,
@@ -336,7 +346,7 @@ async def read_registers(
         next_index = start
         while next_index < register.size and room_words > 0:
             page = await _next_page(leader, deployment, register, range(next_index, register.size))
-            cells.update(nonzero := page.nonzero() if page else {})
+            cells.update(nonzero := page.nonzero(register.shape) if page else {})
             room_words -= len(nonzero) * cell_words(register.width_bits)
             next_index = page.stop if page else register.size
         found.append(
@@ -420,7 +430,7 @@ async def each_cell(
         return
     while start < indexes.stop:
         page = register and await _next_page(leader, deployment, register, range(start, indexes.stop))
-        values, stop = (page.nonzero(), page.stop) if page else ({}, indexes.stop)
+        values, stop = (page.nonzero(register.shape), page.stop) if register and page else ({}, indexes.stop)
         for index in range(start, stop):
             yield index, values.get(index, 0)
         start = stop
@@ -442,22 +452,30 @@ async def _stored_cells(
         if (
             current is None or register.id not in current.keepers
         ):  # Else its last writes are yet to be stored.
-            if pages := state.saved_cells.get(register.id):
-                return _looking_up(pages)
+            pages = state.saved_cells.get(register.id, ())
             bank = await leader.blobs.get(build.unused_presets) if build.unused_presets else b"{}"
-            presets = presets_in_bank(bank).get(register.name, {})
-            return lambda index: presets.get(index, 0)
+            return _looking_up(pages, register, presets_in_bank(bank).get(register.name, {}))
         await asyncio.sleep(_RETRY_AFTER_S)
     raise UnavailableError(f"The cells of register {register.name!r} have yet to be stored.")
 
 
-def _looking_up(pages: Sequence[Page]) -> Callable[[int], int]:
-    """Only one page is unpacked at a time."""
-    unpacked = lru_cache(maxsize=1)(lambda number: pages[number].nonzero())
+def _looking_up(
+    pages: Sequence[Page], register: Register, presets: Mapping[int, int]
+) -> Callable[[int], int]:
+    """Show stored cells as a switch would have them once it took them up. One page is open at a time."""
+    wanted = presets_of(presets)
+
+    @lru_cache(maxsize=1)
+    def opened(number: int) -> tuple[Mapping[int, int], Container[int]]:
+        span = pages[number].unpacked().cast(register.shape)
+        return span.nonzero(), changed_presets(span.presets, wanted)
 
     def look_up(index: int) -> int:
         number = bisect.bisect_right(pages, index, key=lambda page: page.start) - 1
-        return int(unpacked(number).get(index, 0)) if number >= 0 else 0
+        if number < 0 or index >= pages[number].stop:
+            return presets.get(index, 0)
+        values, newly_preset = opened(number)
+        return (presets if index in newly_preset else values).get(index, 0)
 
     return look_up
 
@@ -477,7 +495,7 @@ async def write_register(
 ) -> None:
     """Write at the owner, as a packet would. Raises NotFoundError if no switch holds the register.
 
-    Raises ConflictError if it begins afresh with a version that a pause holds back.
+    Raises ConflictError if a version that a pause holds back changes it.
 
     Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
     the owner passes over the pieces that were just written for an earlier leader, by whichever owner.
@@ -486,13 +504,15 @@ async def write_register(
     if register is None:
         raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
     serving = _serving_in_a_pause(leader.state, deployment)
-    if serving is not None and register.id not in [each.id for each in serving.values()]:
-        raise ConflictError(f"Register {name!r} begins afresh with a version that a pause holds back.")
+    if serving is not None and serving.get(name) != register:
+        raise ConflictError(f"Register {name!r} changes with a version that a pause holds back.")
     piece: list[Fill] = []
     pieces_done, request = 0, request or secrets.token_hex(16)
 
     async def order(owner: str, generation: int) -> None:
         commit_guard()(leader.state)
+        if _is_about_to_change(leader.state, deployment, register):
+            raise UnavailableError("The version that the write was made for does not serve yet.")
         once, now_s = f"{request[-24:]} {pieces_done}", time.time()
         await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once, now_s))
 
@@ -505,6 +525,13 @@ async def write_register(
             piece, filled, pieces_done = [], 0, pieces_done + 1
     if piece:
         await _ask_owner(leader, deployment, register, order)
+
+
+def _is_about_to_change(state: State, deployment: Deployment, register: Register) -> bool:
+    """Say whether the latest version has this register, and the one that serves has another form of it."""
+    serving = state.release(state.deployments.get(deployment.id, deployment).serving)
+    is_the_latest = _registers_of(state, deployment).get(register.name) == register
+    return is_the_latest and serving is not None and register not in serving.build.registers
 
 
 def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:

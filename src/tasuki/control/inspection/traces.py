@@ -23,7 +23,7 @@ from tasuki.control.request import read_request
 from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError, UnavailableError
 from tasuki.fabric import Port
-from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run
+from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.split import Split
@@ -38,9 +38,10 @@ class _PagedCells(dict[int, int]):
     A meter's buckets hold times. They are moved by `lag_us`, from their owner's clock to the trace's.
     """
 
-    def __init__(self, pages: list[Page], lag_us: int = 0) -> None:
+    def __init__(self, pages: list[Page], shape: Shape, lag_us: int = 0) -> None:
         super().__init__()
         self._pages = pages
+        self._shape = shape
         self._lag_us = lag_us
 
     def get(self, index: int, default: Any = None, /) -> Any:
@@ -48,7 +49,7 @@ class _PagedCells(dict[int, int]):
             return self[index]
         for page in self._pages:
             if page.start <= index < page.stop:
-                cell = page.nonzero().get(index)
+                cell = page.nonzero(self._shape).get(index)
                 return default if cell is None else p4.later_by(cell, self._lag_us)
         return default
 
@@ -119,7 +120,7 @@ async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deplo
             pages = await read_pages(leader, deployment, register)
             holds_times = pages and register.name.startswith(p4.BUCKETS_PREFIX)
             lag_us = await clock_lag_us(leader, deployment, register) if holds_times else 0
-            registers[register.name] = _PagedCells(pages, lag_us)
+            registers[register.name] = _PagedCells(pages, register.shape, lag_us)
     return Snapshot(
         deployment.name,
         release.version,

@@ -77,7 +77,8 @@ def deployment(
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
     mtu_bytes = situation.fabric.mtu_bytes
     tenant_mtu_bytes = min(release.chain.tenant_mtu_bytes(mtu_bytes) for release in _may_serve(state, shown))
-    warnings = [*target.chain.warnings, *target.placement.warnings, *shown.stuck, *_outdated(state, shown)]
+    warnings = [*target.build.lost_cells, *target.chain.warnings, *target.placement.warnings, *shown.stuck]
+    warnings += _outdated(state, shown)
     if target.chain.limits_frames(mtu_bytes):
         warnings.append(_FRAMES_LIMITED)
     return api.Deployment(

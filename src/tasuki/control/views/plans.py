@@ -28,7 +28,7 @@ def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: s
             "moves": tuple(_move(situation, move, tenant) for move in outcome.moves),
             "waves": rollout.waves,
             "expected_s": round(rollout.expected_s, 1),
-            "warnings": reasons((*chain.warnings, *placement.warnings)),
+            "warnings": reasons((*outcome.build.lost_cells, *chain.warnings, *placement.warnings)),
         }
     )
 

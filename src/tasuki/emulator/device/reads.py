@@ -15,6 +15,7 @@ from tasuki.emulator.device.state import Device
 from tasuki.emulator.device.tables import Tables
 from tasuki.emulator.engine import Cells
 from tasuki.errors import InputError, NotFoundError
+from tasuki.forwarding.pages import Span
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
 from tasuki.wire.p4runtime.schema import Schema
@@ -122,28 +123,30 @@ async def _counters(
 async def _next_page(device: Device, query: externs.RegisterQuery | externs.OwnerQuery) -> externs.NextPage:
     """Packets stand still only while the page is copied."""
 
-    def copy(cells: Cells) -> tuple[Cells, range, tuple[bytes, bytes]]:
+    def copy(cells: Cells) -> tuple[Cells, Span]:
         stop = query.stop if isinstance(query, externs.OwnerQuery) else cells.size
-        span = cells.next_written(query.start, stop)
-        return cells, span, cells.copy_of(span)
+        return cells, cells.copy_of(cells.next_written(query.start, stop))
 
     may_change = device.node.may_write(query.register_id)
     if isinstance(query, externs.OwnerQuery):
-        cells, span, (marks, values) = await device.node.use_cells(query.register_id, query.generation, copy)
+        cells, span = await device.node.use_cells(query.register_id, query.generation, copy)
     else:
         with device.node.exclusive():
             if not (held := device.node.cells(query.register_id)):
                 raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
-            cells, span, (marks, values) = copy(held)
-    page = cells.page_of(span.start, marks, values) if span else None
+            cells, span = copy(held)
+    page = cells.page_of(span) if span.marks else None
     now_us = time.monotonic_ns() // 1000
     return externs.NextPage(page, device.node.stamp(query.register_id), now_us, may_change)
 
 
 def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
-    """To clear cells touches only those that hold something."""
-    for start, stop, written in fills:
-        value = int(written, 16)
+    """To clear cells touches only those that hold something.
+
+    A write that an edit has overtaken is cast, as it would have been had it come first.
+    """
+    for start, given_stop, written in fills:
+        value, stop = int(written, 16) % (1 << cells.width_bits), min(given_stop, cells.size)
         is_clearing = not value and stop - start > 1
         indexes = cells.nonzero(start, stop) if is_clearing else range(start, stop)
         cells.apply(cells.records_for(indexes, value))

@@ -294,4 +294,6 @@ class Device:
         self._idle_counters.pop(binding.segment, None)
         bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
         segment = self.tables.segments[binding.segment].engine
-        return segment.bind(self.replicas.of(binding, segment, bank.engine), cells, binding.counter_epoch)
+        signed = {register.name for register in binding.registers if register.is_signed}
+        replica = self.replicas.of(binding, segment, bank.engine)
+        return segment.bind(replica, cells, binding.counter_epoch, signed)

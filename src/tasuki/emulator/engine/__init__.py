@@ -8,7 +8,8 @@ against `tasuki.forwarding.packets.PacketLoop`.
 segment                  what a switch holds: start here
 codegen, bytecode        a program into instructions
 jit                      instructions into machine code
-tables, indexes, memory  entries, registers and counters, as words that the machine reads
+tables, indexes, memory  entries and counters, as words that the machine reads
+cells, buckets           registers and meters, and what an edit does to them
 planes                   a well-filled register's cells, packed for another switch
 replica, direct          writes to those entries, and each row's counts
 digests                  what a segment has to tell the tenant's controller
@@ -18,6 +19,7 @@ native                   the C behind them
 """
 
 from tasuki.emulator.engine._native import count_ticks, fingerprint, make_packets, note_progress, sift_packets
+from tasuki.emulator.engine.cells import Cells
 from tasuki.emulator.engine.datagrams import (
     connected_socket,
     listening_socket,
@@ -27,7 +29,6 @@ from tasuki.emulator.engine.datagrams import (
 )
 from tasuki.emulator.engine.jit import CodeCache
 from tasuki.emulator.engine.loop import NativeLoop
-from tasuki.emulator.engine.memory import Cells
 from tasuki.emulator.engine.replica import Bank, Replica
 from tasuki.emulator.engine.segment import (
     BankImage,

@@ -4,24 +4,17 @@ A cell holds the time of its last packet by the monotonic clock, which on each m
 So records and pages go with the time of day of that boot, and a holder that has booted at another shifts
 them.
 
-Unlike a tenant's register, buckets last through an edit that resizes them. So every holder has addresses for
-the largest size, and each version uses the first of them. An edit may also give a direct meter's rows other
-cells. Each cell says whose it is, so the owner moves them before the version's first packet.
+An edit may give a direct meter's rows other cells. Each cell says whose it is, so the version that takes them
+up moves them.
 """
 
 import time
 from collections.abc import Callable, Mapping
 
-import msgspec
-
-from tasuki.emulator.engine.memory import INDEX_BYTES, WORD_BITS, Cells, words_for
-from tasuki.forwarding.pages import Page
-from tasuki.p4.metering.buckets import (
-    MOST_RESIZABLE_CELLS,
-    OWNER_BITS,
-    TIME_BITS,
-    TIME_POSITION,
-)
+from tasuki.emulator.engine.cells import INDEX_BYTES, Cells
+from tasuki.emulator.engine.memory import WORD_BITS, words_for
+from tasuki.forwarding.pages import Page, Shape, Span
+from tasuki.p4.metering.buckets import OWNER_BITS, TIME_BITS, TIME_POSITION
 
 _BOOT_BYTES = 8
 _SAME_BOOT_US = 10_000
@@ -41,33 +34,24 @@ def _last_used(cell: int, other: int) -> int:
 
 class BucketCells(Cells):
     def __init__(self, width_bits: int, size: int, booted_us: Callable[[], int] = _booted_us) -> None:
-        super().__init__(width_bits, max(size, MOST_RESIZABLE_CELLS))
+        super().__init__(width_bits, size)
         self._booted_us = booted_us
 
-    def suits(self, width_bits: int, size: int) -> bool:
-        return width_bits == self.width_bits and size <= self.size
-
-    def next_written(self, start: int, stop: int) -> range:
-        """Most of its addresses are unused, so a page ends with its last written cell."""
-        span = super().next_written(start, stop)
-        marks = self._cell_marks[span.start : span.stop].tobytes()
-        return span[: len(marks.rstrip(b"\0"))]
-
-    def page_of(self, start: int, marks: bytes, values: bytes) -> Page:
-        booted_us = round(self._booted_us(), -3)  # So two readings of the same cells are equal.
-        return msgspec.structs.replace(super().page_of(start, marks, values), booted_us=booted_us)
+    def page_of(self, span: Span) -> Page:
+        return span.packed(round(self._booted_us(), -3))  # So two readings of the same cells are equal.
 
     def restore(self, page: Page) -> None:
         super().restore(page)
         if page.booted_us is not None:
             records = b"".join(self.records_for([index], cell) for index, cell in page.nonzero().items())
-            super().apply(self._on_this_clock(records, page.booted_us))
+            super()._apply_cells(self._on_this_clock(records, page.booted_us))
 
-    def move_to(self, cells_by_row: Mapping[int, int]) -> None:
-        """Move each row's buckets to the cell that the row has now. A row is named by its id.
+    def move_to(self, cells_by_row: Mapping[int, int], size: int) -> None:
+        """Move each row's buckets to the cell that it has in a meter of this size. A row is named by its id.
 
         A deleted row's cell keeps its mark. So if the row has come back, its buckets are those last used.
         """
+        self._reshape(Shape(self.width_bits, max(self.size, size)))
         stride, owner_mask = words_for(self.width_bits), (1 << OWNER_BITS) - 1
         last_words = memoryview(self.values).cast("Q")[stride - 1 :: stride]
         homes = {row & owner_mask: index for row, index in cells_by_row.items() if index < self.size}
@@ -82,25 +66,22 @@ class BucketCells(Cells):
             start = span.stop
         moved = [self.records_for([home], cell) for home, cell in latest.items()]
         if moved:
-            super().apply(self.records_for(vacated, 0) + b"".join(moved))
+            super()._apply_cells(self.records_for(vacated, 0) + b"".join(moved))
 
-    def snapshot(self) -> bytes:
-        return self._dated(self._records())
+    def _written_cells(self) -> bytes:
+        return self._for_another_holder(self._records())
 
-    def take_changes(self) -> bytes:
-        return self._dated(super().take_changes())
-
-    def apply(self, records: bytes, *, replace: bool = False) -> None:
+    def _apply_cells(self, records: bytes, *, replace: bool = False) -> None:
         if len(records) % self.record_bytes == _BOOT_BYTES:
             records, booted = records[:-_BOOT_BYTES], records[-_BOOT_BYTES:]
             records = self._on_this_clock(records, int.from_bytes(booted, "little", signed=True))
-        super().apply(records, replace=replace)
+        super()._apply_cells(records, replace=replace)
 
     def _on_this_clock(self, records: bytes, booted_us: int) -> bytes:
         lag_us = booted_us - self._booted_us()
         return self._later_by(records, lag_us) if _SAME_BOOT_US < abs(lag_us) < 1 << TIME_BITS else records
 
-    def _dated(self, records: bytes) -> bytes:
+    def _for_another_holder(self, records: bytes) -> bytes:
         return records and records + self._booted_us().to_bytes(_BOOT_BYTES, "little", signed=True)
 
     def _later_by(self, records: bytes, lag_us: int) -> bytes:

@@ -4,24 +4,25 @@ import contextlib
 import random
 import time
 from array import array
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from mmap import mmap
 from typing import NamedTuple
 
 from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine, MachineCode
+from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
+from tasuki.emulator.engine.cells import Cells
 from tasuki.emulator.engine.codegen.forks import FORKS
 from tasuki.emulator.engine.codegen.program import QUEUE_WORDS, QUEUES, Compiled, compile_program
 from tasuki.emulator.engine.codegen.statements import Region
 from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.engine.direct import DirectCounter
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, Counts, wrapping, zeroed
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
-from tasuki.errors import InputError
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
-from tasuki.forwarding.node import preset_of
+from tasuki.forwarding.pages import Shape, presets_of
 from tasuki.p4 import (
     BUCKETS_PREFIX,
     DROP_PORT,
@@ -53,6 +54,7 @@ class Runner:
 
     machine: Machine
     replica: Replica
+    registers: Mapping[str, tuple[Cells, Shape]]
     stamp: int = 0
     queue_words: memoryview | None = None
 
@@ -64,8 +66,12 @@ class Runner:
         if self.queue_words is not None and port < DROP_PORT:
             self.queue_words[port * QUEUE_WORDS : (port + 1) * QUEUE_WORDS] = array("Q", queue)
 
-    def bucket_cells(self, register: str, /) -> Mapping[int, int]:
-        return self.replica.bucket_cells(RATES_PREFIX + register.removeprefix(BUCKETS_PREFIX))
+    def take_up_registers(self) -> None:
+        for name, (cells, shape) in self.registers.items():
+            if isinstance(cells, BucketCells):
+                rates = RATES_PREFIX + name.removeprefix(BUCKETS_PREFIX)
+                cells.move_to(self.replica.bucket_cells(rates), shape.size)
+            cells.take_up(shape, self.replica.bank.presets.get(name, {}))
 
     def meet(self, revision: int, stamps: bool = True, /) -> int | None:
         return self.machine.meet(revision, stamps)
@@ -122,7 +128,7 @@ class Compiler:
         for name in self.image.direct:
             rows = rows_of(self._tables[name], entries)
             cells[name] = array("Q", [row_id(row.match, row.priority) for row in rows])
-        presets = {name: preset_of(values) for name, values in entries.presets.items()}
+        presets = {name: presets_of(values) for name, values in entries.presets.items()}
         rates = (name for name in self._tables if name.startswith(RATES_PREFIX))
         bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
         return BankImage(*lay_out(self.image.formats, self._tables, entries), cells, presets, bucket_cells)
@@ -161,19 +167,23 @@ class RunningSegment:
         return replica
 
     def bind(
-        self, entries: Bank | Replica, registers: Mapping[str, Cells] | None = None, epoch: int = 0
+        self,
+        entries: Bank | Replica,
+        registers: Mapping[str, Cells] | None = None,
+        epoch: int = 0,
+        signed: Container[str] = (),
     ) -> Runner:
-        """Register arrays that are not named use cells of the segment's own.
+        """Register arrays that are not named use cells of the segment's own. Some are `signed` in the source.
 
-        One that is still untouched gets the bank's presets. They count as writes, so they reach its standby.
+        New cells are taken up at once. Others may still be in use, and wait for `take_up_registers`.
         """
         replica = self.replica(entries, epoch=epoch) if isinstance(entries, Bank) else entries
-        compiled, cells = self.image.compiled, self._own_cells | dict(registers or {})
+        compiled, cells = self.image.compiled, {}
         for name, own in self._own_cells.items():
-            if not cells[name].suits(own.width_bits, own.size):
-                raise InputError(f"Register {name!r} needs {own.size} cells of {own.width_bits} bits.")
-            if name in replica.bank.presets and cells[name].is_untouched:
-                cells[name].preset(replica.bank.presets[name])
+            held, shape = (registers or {}).get(name, own), Shape(own.width_bits, own.size, name in signed)
+            cells[name] = held, shape
+            if held.is_new:
+                held.take_up(shape, replica.bank.presets.get(name, {}))
         workspace = zeroed(WORKSPACE_BYTES // WORD_BYTES)
         workspace.seek(FIRST_CONSTANT * LANES * WORD_BYTES)
         workspace.write(compiled.constants)
@@ -193,7 +203,7 @@ class RunningSegment:
         )
         if FORKS in compiled.regions:
             machine.keep_copies_in(compiled.regions.index(FORKS))
-        runner = Runner(machine, replica)
+        runner = Runner(machine, replica, cells)
         if QUEUES in compiled.regions:
             machine.read_queues_from(compiled.regions.index(QUEUES))
             runner.queue_words = memoryview(regions[compiled.regions.index(QUEUES)]).cast("Q")
@@ -240,12 +250,14 @@ class RunningSegment:
         for name in cells.keys() & self._direct.keys():
             self._direct[name].forget(sweep, cells[name])
 
-    def _buffer(self, region: Region, replica: Replica, cells: Mapping[str, Cells], epoch: int) -> mmap:
+    def _buffer(
+        self, region: Region, replica: Replica, cells: Mapping[str, tuple[Cells, Shape]], epoch: int
+    ) -> mmap:
         match region.kind:
-            case "values":
-                return cells[region.name].values
-            case "marks":
-                return cells[region.name].marks
+            case "values" | "marks":
+                held, shape = cells[region.name]
+                values, marks = held.buffers_for(shape)
+                return values if region.kind == "values" else marks
             case "counter":
                 if (name := in_epoch(region.name, epoch)) not in self._counters:
                     self._counters[name] = Counters(self.image.arrays[region.name].size)

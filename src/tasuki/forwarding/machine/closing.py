@@ -380,6 +380,8 @@ class Closing:
         self._see_to_registers(vertex)
         may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
         if may_go and vertex not in self.releasing and not self._awaits_stragglers(vertex):
+            if vertex.runner and vertex.registers and not (vertex.is_owner or vertex.lacks_cells):
+                vertex.runner.take_up_registers()
             self._traffic.release(vertex)
             if vertex.holding:
                 self.releasing[vertex] = None

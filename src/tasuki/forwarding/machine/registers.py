@@ -11,7 +11,7 @@ the earlier holders keep their cells until the leader lets them go, and it is tr
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from typing import NamedTuple, Protocol, cast
+from typing import NamedTuple, Protocol
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -38,16 +38,6 @@ class Cells(Protocol):
 
 NewCells = Callable[[int, int], Cells]
 """It is given a width and a size."""
-
-
-class _Buckets(Protocol):
-    def move_to(self, cells_by_row: Mapping[int, int], /) -> None: ...
-
-
-class _Metering(Protocol):
-    """The runner of a segment that has meters."""
-
-    def bucket_cells(self, register: str, /) -> Mapping[int, int]: ...
 
 
 class Update(NamedTuple):
@@ -302,15 +292,15 @@ class Registers:
         """
         generation = run.generation
         updates: list[Update] = []
+        if run.runner and not generation.confirmed.issuperset(each.id for each in run.registers):
+            run.runner.take_up_registers()
         for array in self._arrays_of(run):
             if array.register.id in generation.confirmed:
                 continue  # Another `Run` of the same segment has begun already.
             generation.confirmed.add(array.register.id)
             since = array.stamp
             array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + 1))
-            if (name := array.register.name).startswith(BUCKETS_PREFIX):
-                # This version may have given a direct meter's rows other cells.
-                cast(_Buckets, array.cells).move_to(cast(_Metering, run.runner).bucket_cells(name))
+            name = array.register.name
             array.has_strayed |= bool(array.cells.take_changes())
             later = [export for export in array.followers if export.generation.number > generation.number]
             array.followers = [*array.carrying_exports(generation), *later]

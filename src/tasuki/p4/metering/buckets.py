@@ -24,8 +24,6 @@ from tasuki.p4.program import Action, Array, FieldType, Key, Parameter, Table
 from tasuki.p4.statements import Assign, ReadRegister, Statement, WriteRegister
 
 BUCKETS_PREFIX = f"{METER_PREFIX}_buckets."
-MOST_RESIZABLE_CELLS = 1 << 20
-"""Buckets outlast an edit that resizes them within this. A stage of 24 MB would hold as many."""
 
 _GREEN, _YELLOW, _RED = 0, 1, 2
 _MILLION = 1_000_000

@@ -90,6 +90,7 @@ async def restore_version(
         version=receipt.version,
         metadata_bytes=receipt.metadata_bytes,
         discarded_writes=receipt.discarded_writes,
+        warnings=views.reasons(receipt.warnings),
     )
 
 
@@ -183,4 +184,5 @@ async def submit_version(
         version=outcome.version,
         metadata_bytes=outcome.metadata_bytes,
         discarded_writes=submitted.discarded_writes,
+        warnings=views.reasons(outcome.warnings),
     )

@@ -1,4 +1,4 @@
-/* A register's cells to and from records, in bulk. `Cells` in ../memory.py describes the buffers. */
+/* A register's cells to and from records, in bulk. `Cells` in ../cells.py describes the buffers. */
 #include "records.h"
 
 enum { INDEX_BYTES = 4, DIRTY = 1 };
