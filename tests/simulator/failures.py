@@ -60,7 +60,8 @@ class Failures:
         if kind == "cut between two":
             others = self._around(self._victim(besides=nodes), scope)
             hidden = self._rng.choice([frozenset(), frozenset(), nodes, others])
-            return Failure(kind, scope, nodes, self._links(nodes, others), hidden)
+            links = self._links(nodes, others)
+            return Failure(kind, scope, nodes, links, hidden) if links else self.draw()
         if kind == "partition":
             if self._rng.random() < 0.4:
                 scope, nodes = "any side", self._any_side(nodes)

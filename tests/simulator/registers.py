@@ -42,7 +42,9 @@ class RegisterWorld(World):
     is_strict = True
 
     def __init__(self, seed: int, log: Callable[[str], None] | None = None) -> None:
-        fabric, self.domains, self.machines = stateful.draw_fabric(random.Random(f"fabric {seed}"))
+        fabric = stateful.draw_fabric(random.Random(f"fabric {seed}"))
+        self.domains = stateful.groups({name: switch.domain for name, switch in fabric.switches.items()})
+        self.machines = stateful.groups(fabric.machines)
         super().__init__(seed, Weather(), log, fabric, stateful.SETTING)
         self.failures = Failures(self)
         self.control_cut: frozenset[str] = frozenset()

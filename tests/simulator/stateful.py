@@ -1,6 +1,7 @@
 """Small fabrics with domains and machines, and programs with several registers in several segments."""
 
 import random
+from collections.abc import Mapping
 from dataclasses import replace
 
 from tasuki.fabric import Endpoint, Fabric
@@ -11,11 +12,9 @@ from tests.simulator import tenants
 SETTING = tenants.Setting(blocks=(2, 6), copies=(2, 2, 2, 2, 2, 1), names="ab")
 MOST_REGISTERS_IN_A_SEGMENT = 2
 
-Groups = list[frozenset[str]]
 
-
-def draw_fabric(rng: random.Random) -> tuple[Fabric, Groups, Groups]:
-    """Returns a fabric, its domains and its machines. Each rack's switches are on two machines."""
+def draw_fabric(rng: random.Random) -> Fabric:
+    """It has three or four machines. Each rack's switches are on two machines."""
     fabric = tenants.draw_fabric(rng, SETTING, sizes=(6, 9))
     names = sorted(fabric.switches)
     machine_count = rng.choice((3, 3, 4))
@@ -28,12 +27,14 @@ def draw_fabric(rng: random.Random) -> tuple[Fabric, Groups, Groups]:
         first = endpoint.switches[0]
         second = rng.choice([each for each in names if machine_of[each] != machine_of[first]])
         endpoints[name], machine_of[name] = Endpoint(name, (first, second)), machine_of[first]
-    return replace(fabric, switches=switches, endpoints=endpoints), _groups(domain_of), _groups(machine_of)
+    fabric = replace(fabric, switches=switches, endpoints=endpoints)
+    return fabric.on_machines({name: f"m{machine}" for name, machine in machine_of.items()})
 
 
-def _groups(group_of: dict[str, int]) -> Groups:
-    numbers = sorted(set(group_of.values()))
-    return [frozenset(name for name in group_of if group_of[name] == number) for number in numbers]
+def groups(group_of: Mapping[str, str]) -> list[frozenset[str]]:
+    """Returns the nodes of each domain or machine."""
+    names = sorted(set(group_of.values()))
+    return [frozenset(node for node in group_of if group_of[node] == name) for name in names]
 
 
 def first_build(rng: random.Random, fabric: Fabric, deployment: str, name: str) -> Build:
