@@ -11,7 +11,6 @@ from tasuki.errors import InputError
 from tasuki.forwarding import (
     NO_DEPLOYMENT,
     TICK_S,
-    UNRUN,
     Deliver,
     Forward,
     Ingress,
@@ -21,7 +20,6 @@ from tasuki.forwarding import (
     Run,
 )
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
-from tasuki.forwarding.messages import Close
 from tasuki.forwarding.packets import PIECE_BYTES, record
 from tasuki.forwarding.terms import ReplicaSet
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, alone, square, stateful, stateless

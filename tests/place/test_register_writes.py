@@ -10,7 +10,8 @@ from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import Cells
 from tasuki.fabric import Demand
 from tasuki.forwarding import TICK_S, Register
-from tasuki.forwarding.messages import Writes
+from tasuki.forwarding.messages import Update, Writes
+from tasuki.forwarding.terms import Stamp
 from tasuki.place.routes.registers import writes_mbps
 from tasuki.place.routes.traffic import Traffic
 from tests.place.chains import chain_of, segment
@@ -23,7 +24,10 @@ def sent_mbps(register, pps):
     for tick in range(round(1 / TICK_S)):
         changed = random.sample(range(register.size), min(writes_per_tick, register.size))
         cells.apply(b"".join(index.to_bytes(cells.record_bytes, "little") for index in changed))
-        message = Writes(9999, 1 << 30, register.id, (1 << 31, tick << 20), cells.take_changes(), False)
+        stamp = Stamp(1 << 30, 2, tick << 20)
+        message = Writes(
+            9999, 1 << 30, False, (Update(register.id, stamp, stamp, cells.take_changes(), (), bytes(16)),)
+        )
         sent_bytes += frames.encode([message])[1]
     return sent_bytes * 8e-6
 

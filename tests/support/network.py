@@ -99,6 +99,9 @@ class SigningSegment:
     def meet(self, revision, _stamps):
         return revision
 
+    def take_up_registers(self):
+        pass
+
     def process(self, _port, data):
         packet = read_frame(data)
         counts = {name: cells.increment(packet.flow) for name, cells in self._cells.items()}
@@ -219,7 +222,11 @@ class Network:
                 self._heed(name, notice)
             node.export()
             for neighbour in list(node.waiting):
-                if neighbour in self.down or name in self.down or frozenset((name, neighbour)) in self.severed:
+                if (
+                    neighbour in self.down
+                    or name in self.down
+                    or frozenset((name, neighbour)) in self.severed
+                ):
                     node.end_session(neighbour)
                 elif items := node.take(neighbour, 0 if neighbour in self.paused else math.inf):
                     self.queues.setdefault((name, neighbour), deque()).extend(items)

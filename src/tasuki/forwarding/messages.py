@@ -156,6 +156,7 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
 
     stamp: Stamp
     standings: Mapping[int, Standing]
+    recovered_in: int = 0
 
 
 class Pair(msgspec.Struct, frozen=True, array_like=True):

@@ -17,13 +17,6 @@ SHED_EXCESS = "shed_excess"
 NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS)
 """All other counts in a report are of drops."""
 
-Preset = Mapping[int, bytes]
-"""The cells that a register starts with, by index. Values are little-endian, since they may be very wide."""
-
-
-def preset_of(cells: Mapping[int, int]) -> Preset:
-    return {index: value.to_bytes(-(-value.bit_length() // 8), "little") for index, value in cells.items()}
-
 
 @dataclass(frozen=True, slots=True)
 class LoadedSegment:
@@ -176,8 +169,9 @@ class Progress:
 
     `balance` is the packets that entered or were copied here, less those delivered or dropped here.
     `took_over` names registers that a standby runs here, `confirmed` those of which this holder has cells of
-    this generation, and `lacking` those that it cannot run. Those that are `recovered` may have lost writes
-    with a holder that was written off. A new holder `is_catching_up` while their cells are on their way.
+    this generation, and `lacking` those that it cannot run. `recovered` has the last generation, if any,
+    in which each may have lost writes with a holder that was written off. A new holder `is_catching_up` while
+    their cells are on their way.
 
     `admitted` is the packets that went from each endpoint to its switches, and from each copier to its
     neighbours. Both ends count them, so that the number outlives either. An invited endpoint is listed there
@@ -195,7 +189,7 @@ class Progress:
     severed: Mapping[str, int] = field(default_factory=dict)
     restored: Mapping[str, int] = field(default_factory=dict)
     confirmed: frozenset[str] = frozenset()
-    recovered: frozenset[str] = frozenset()
+    recovered: Mapping[str, int] = field(default_factory=dict)
     is_catching_up: bool = False
 
     @property

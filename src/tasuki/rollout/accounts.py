@@ -4,7 +4,7 @@ A node counts from its boot. Its last counts are kept as a *tally*, and once it 
 to its deployments' *totals*. A deployment's counts are the sum of both.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -265,11 +265,13 @@ def _may_use_unclosed_routes(situation: Situation, rack: str, deployment: Deploy
 
 def book_lost_writes(situation: Situation, generation: Generation) -> None:
     """Book the holders' recoveries at once: they may be reprogrammed before the generation closes."""
-    doubtful: set[str] = set()
+    doubtful: defaultdict[int, set[str]] = defaultdict(set)
     for node in {node for holders in generation.routing.holders.values() for node in holders}:
-        if progress := situation.progress(node, generation):
-            doubtful |= progress.recovered
-    book_lost_registers(situation, generation, doubtful)
+        progress = situation.progress(node, generation)
+        for register, number in progress.recovered.items() if progress else ():
+            doubtful[number].add(register)
+    for number in sorted(doubtful.keys() & situation.state.generations.keys()):
+        book_lost_registers(situation, situation.state.generations[number], doubtful[number])
 
 
 def book_lost_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:

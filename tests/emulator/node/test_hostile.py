@@ -17,8 +17,25 @@ from tasuki.emulator.node.handshake import Handshake
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
-from tasuki.forwarding.messages import Bind, Claim, Close, Commit, Confirm, Rebind, Recall, Unbind, Writes
+from tasuki.forwarding.messages import (
+    Bind,
+    Broken,
+    Close,
+    Commit,
+    Confirm,
+    Grant,
+    Offer,
+    Pair,
+    Rebind,
+    Recall,
+    Receipt,
+    Status,
+    Unbind,
+    Update,
+    Writes,
+)
 from tasuki.forwarding.packets import record
+from tasuki.forwarding.terms import Stamp, Standing, Vote
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
 from tests.support.keyrings import keyring
@@ -84,25 +101,31 @@ async def test_every_fuzzed_datagram_is_accounted_for_and_changes_no_route(start
 def random_item(rng):
     generation, entry = rng.choice([1, 1, 1, 2]), rng.randrange(-1, 5)
     cells = rng.randrange(70).to_bytes(4, "little") + rng.randbytes(4)
+
+    def flip():
+        return rng.random() < 0.5
+
+    def stamp():
+        return Stamp(rng.randrange(3), rng.randrange(3), rng.randrange(9))
+
+    address = 100 + entry, generation, flip()
+    offers = {COUNT.id: Offer(stamp(), {generation: Standing(rng.randrange(3), flip(), flip(), flip())})}
+    pair = Pair(rng.randrange(3), *(flip() for _ in range(5)), stamp(), rng.choice([None, stamp()]), flip())
     rare = [
         Unbind(generation),
         Commit("tenant", (1, generation)),
         Recall(generation),
         Rebind(generation, rng.randrange(-9, 9)),
-        Claim(generation, entry),
-        Close(generation, entry, rng.random() < 0.5),
+        Close(generation, entry),
+        Broken(*address, flip()),
+        Grant(*address, Vote(rng.randrange(3), rng.choice("bd"))),
     ]
     usual = [
         Bind(generation),
         Confirm(generation),
-        Writes(
-            100 + entry,
-            generation,
-            COUNT.id,
-            (rng.randrange(9), rng.randrange(99)),
-            cells,
-            rng.random() < 0.5,
-        ),
+        Writes(*address, (Update(COUNT.id, rng.choice([None, stamp()]), stamp(), cells),)),
+        Receipt(*address, stamp()),
+        Status(*address, rng.choice("bd"), offers, rng.randrange(3), rng.randrange(3), flip(), flip(), pair),
         Batch(record(100 + entry, Packet(rng.randrange(70), 0).frame()), b""),
     ]
     return rng.choice(rare if rng.random() < 0.1 else usual)

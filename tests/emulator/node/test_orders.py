@@ -3,11 +3,11 @@
 import asyncio
 
 import pytest
-from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
 
 from tasuki.forwarding import Phase
+from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
 from tasuki.forwarding.terms import ReplicaSet
-from tests.support.graphs import alone, COUNT, stateful
+from tests.support.graphs import COUNT, alone, stateful
 from tests.support.waiting import until
 
 

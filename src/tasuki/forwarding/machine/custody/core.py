@@ -4,7 +4,6 @@ Whatever may change a holder's role has all of that deployment's holders and str
 There are few, and a steady stream of writes and receipts needs no review.
 """
 
-import math
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 
@@ -320,7 +319,7 @@ class Custody:
             took_over=registers(lambda holder: holder.is_running and not holder.is_owner),
             lacking=registers(lambda holder: any(r.is_open and r.duty is Duty.BUFFER for r in holder.runs)),
             confirmed=registers(lambda holder: holder.stamp.generation >= number),
-            recovered=frozenset(copy.id for copy in copies if copy.recovered_in == number),
+            recovered={copy.id: copy.recovered_in for copy in copies if copy.recovered_in},
             is_catching_up=not share.generation.awake and any(map(_is_catching_up, share.holders)),
         )
 

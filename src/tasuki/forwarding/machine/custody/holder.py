@@ -329,7 +329,9 @@ class Holder:
             if self.receipt.term == own.term and self.end_in_use and not self.generation.superseded:
                 self._round = own.round + 1
                 self._start_running(Role.RUNNING, Stamp(number, self._round, 0))
-        elif self.role is Role.RUNNING and any(p.has_won or (p.wants_to_run and self.is_owner) for p in pairs):
+        elif self.role is Role.RUNNING and any(
+            p.has_won or (p.wants_to_run and self.is_owner) for p in pairs
+        ):
             self._yielded_at = own
             self._become(Role.FOLLOWING)
         elif self.role is Role.FOLLOWING and is_its_turn:
@@ -347,7 +349,7 @@ class Holder:
 
     def _start_running(self, role: Role, stamp: Stamp) -> None:
         self._become(role)
-        if (runner := self.runs[0].runner) and hasattr(runner, "take_up_registers"):  # TEMP
+        if runner := self.runs[0].runner:
             runner.take_up_registers()
         self._publish(stamp, {}, None)
 

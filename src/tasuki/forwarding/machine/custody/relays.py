@@ -69,7 +69,9 @@ class Voter(Relay):
 
     def take(self, message: StreamMessage) -> None:
         if all(self._has_lost.values()) and not isinstance(message, Broken):
-            self._has_lost[not message.goes_back] = False  # It may have been cut off itself, so it tries again.
+            self._has_lost[not message.goes_back] = (
+                False  # It may have been cut off itself, so it tries again.
+            )
         self._has_lost[message.goes_back] = isinstance(message, Broken)
         if isinstance(message, Broken):
             message = replace(message, is_past_the_arbiter=True)

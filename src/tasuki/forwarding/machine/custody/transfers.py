@@ -79,6 +79,8 @@ class End(Station):
         if status.offers.keys() != self.copies.keys():
             return
         self.peer, self.offered = status, {each: offer.stamp for each, offer in status.offers.items()}
+        for copy in self.copies.values():
+            copy.recovered_in = max(copy.recovered_in, status.offers[copy.id].recovered_in)
         if status.is_ping:
             self._last_sent = None
         if status.fetches > self._answered:
@@ -112,7 +114,7 @@ class End(Station):
         number, offers = self.generation.number, {}
         for copy in self.copies.values():
             standings = {each: standing for each, standing in copy.standings.items() if each <= number}
-            offers[copy.id] = Offer(copy.stamp, standings)
+            offers[copy.id] = Offer(copy.stamp, standings, copy.recovered_in)
         status = Status(
             0,
             number,
