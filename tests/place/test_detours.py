@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.forwarding import Export, Import, Run
+from tasuki.forwarding import Export, Import, Purpose, Run
 from tasuki.place import Network, Occupancy, Outage, Routing, is_overloaded, route, spread
 from tasuki.workload import clos
 from tests.place.chains import chain_of, graph_fabric, hosts_of, link_loads, placed, routed, segment, trips
@@ -31,7 +31,9 @@ def streams(routing):
 
 
 def hand_overs(routing):
-    return {(path[0], path[-1]): path for export, path in streams(routing) if export.hand_over}
+    return {
+        (path[0], path[-1]): path for export, path in streams(routing) if export.purpose is Purpose.HAND_OVER
+    }
 
 
 def test_primary_paths_are_kept_where_they_are_usable():
@@ -62,7 +64,8 @@ def test_a_dead_link_is_not_used():
 def test_writes_and_witness_take_separate_routes_and_writes_count_against_links():
     routing = routed(FABRIC, STATEFUL, placed(FABRIC, STATEFUL))
     (writes, first), (witness, second) = streams(routing)
-    assert writes.registers == witness.witness_of and not witness.registers
+    assert writes.registers == witness.registers
+    assert (writes.purpose, witness.purpose) == (Purpose.WRITES, Purpose.WITNESS)
     assert set(first) & set(second) == set(routing.holders[COUNT]) == {first[0], first[-1]}
     assert routing.load[first[0], first[1]] > link_loads(routing, STATEFUL)[first[0], first[1]]
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(routing), type=Routing) == routing
@@ -74,7 +77,7 @@ def test_a_drained_owner_hands_over_and_is_not_lasting():
     outage = Outage(draining=frozenset([owner]))
     routing = routed(FABRIC, STATEFUL, placement, outage=outage, holders={COUNT: (owner, standby)})
     assert routing.holders[COUNT] == (standby, third)
-    assert hand_overs(routing).keys() == {(owner, standby), (owner, third), (standby, third)}
+    assert hand_overs(routing).keys() == {(owner, standby), (owner, third)}
     assert owner in routing.entries and owner not in routing.lasting
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.forwarding import Export
+from tasuki.forwarding import Export, Purpose
 from tasuki.rollout import Totals, owner_of, reconciler, stopping
 from tests.simulator.promises import NO_DROPS, expect
 from tests.simulator.world import Weather, World
@@ -10,7 +10,10 @@ from tests.simulator.world import Weather, World
 
 def _handing_over(generation):
     for node, entries in generation.routing.entries.items():
-        if any(isinstance(entry.action, Export) and entry.action.hand_over for entry in entries):
+        if any(
+            isinstance(entry.action, Export) and entry.action.purpose is Purpose.HAND_OVER
+            for entry in entries
+        ):
             yield node
 
 

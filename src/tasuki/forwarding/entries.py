@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from tasuki.forwarding.pages import Shape
+
 TO_STANDBY = 0xFFFF
 """The next-hop group by which an owner's `Run` passes packets on, unrun, while its standby runs them."""
 UNRUN = 0xFFFE
@@ -15,10 +17,10 @@ UNRUN = 0xFFFE
 
 @dataclass(frozen=True, slots=True)
 class Register:
-    """A register array. `id` names its contents, and lasts through edits that keep the next three.
+    """A register array, as one version declares it. `id` names its contents, which last through edits.
 
-    A meter's buckets may also change their size.
-    `writes_per_packet` bounds how many cells one packet can change.
+    `writes_per_packet` bounds how many cells one packet can change. `presets` is a digest of its presets, if
+    it has any.
     """
 
     id: str
@@ -26,11 +28,12 @@ class Register:
     width_bits: int
     size: int
     writes_per_packet: int = field(default=1, compare=False)
+    is_signed: bool = field(default=False, compare=False)
+    presets: str = ""
 
     @property
-    def has_presets(self) -> bool:
-        """Whether it began with presets. Its id then ends in their digest, and else in a version's number."""
-        return "+" in self.id.rpartition(".")[2]
+    def shape(self) -> Shape:
+        return Shape(self.width_bits, self.size, self.is_signed)
 
 
 # Entries are msgspec structs because there are very many, and their union crosses the wire.

@@ -286,7 +286,6 @@ def pass_on(
     keepers = keepers_for(situation, current, release)
     if current:
         _write_off(situation, current, keepers)
-        book_lost_registers(situation, current, _replaced(situation, current, release))
     if current and current.keepers:
         situation.update_generation(current, keepers={})
     if keepers != new.keepers:
@@ -308,26 +307,6 @@ def _write_off(situation: Situation, current: Generation, registers: Collection[
     for generation in situation.state.generations_of(current.deployment) if given_up else ():
         if news := given_up.intersection(generation.routing.entries) - generation.fenced:
             situation.update_generation(generation, fenced=generation.fenced | news)
-
-
-def _replaced(situation: Situation, current: Generation, release: Release | None) -> set[str]:
-    """Return the registers that start afresh although the next version keeps them.
-
-    That version was built to follow another than the one that serves, which a flip or a resume can cause.
-    """
-    serving = situation.state.release(current.release)
-    if serving is None or release is None or release.build.counter_epoch > serving.build.counter_epoch:
-        return set()  # A version that clears its counters was asked to clear its registers too.
-    before = {}
-    for segment in serving.chain.segments:
-        before.update({(each.name, each.width_bits, each.size): each.id for each in segment.registers})
-    replaced = set()
-    for segment in release.chain.segments:
-        for register in segment.registers:
-            old_id = before.get((register.name, register.width_bits, register.size), register.id)
-            if old_id != register.id and not register.has_presets:
-                replaced.add(old_id)
-    return replaced
 
 
 def release_keepers(situation: Situation, current: Generation) -> None:

@@ -16,8 +16,9 @@ from tasuki.place.routes.paths import Ledger, Margin, Obstacles, Path, Pathfinde
 from tasuki.place.routes.traffic import Traffic
 
 _INDEX_BYTES = 4
-# The most that a `Writes` message takes, besides its cells and the register's id.
-_MESSAGE_BYTES = 32
+# The most that a register takes of a `Writes` message, besides its cells, its marks and its id.
+_MESSAGE_BYTES = 48
+_MARK_BYTES = 16
 _SLACK_HOPS = 2
 
 Holders = Mapping[str, tuple[str, ...]]
@@ -106,15 +107,15 @@ def _best_island(
 def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
     """Returns the most that replicating a segment's registers can take, while traffic is within its demand.
 
-    Each register sends at most one message a tick, with each cell that has changed in it once.
+    That is one message a tick, with each cell that has changed in it once.
     """
-    bytes_per_s = 0.0
+    bytes_per_s, messages_per_s = 0.0, min(traffic.pps, 1 / TICK_S)
+    marks_bytes = _MARK_BYTES * traffic.passes * sum(map(bool, traffic.sent_mbps.values()))
     for register in segment.registers:
         writes_per_s = traffic.pps * register.writes_per_packet
         cells_per_s = min(writes_per_s, register.size / TICK_S)
-        messages_per_s = min(writes_per_s, 1 / TICK_S)
         bytes_per_s += cells_per_s * (_INDEX_BYTES + math.ceil(register.width_bits / 8))
-        bytes_per_s += messages_per_s * (_MESSAGE_BYTES + len(register.id.encode()))
+        bytes_per_s += messages_per_s * (_MESSAGE_BYTES + marks_bytes + len(register.id.encode()))
     return bytes_per_s * 8e-6
 
 
