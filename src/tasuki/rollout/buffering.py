@@ -16,7 +16,7 @@ Nothing else makes packets expire, so they outlast any time with no leader.
 import dataclasses
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from functools import cache, partial
 from itertools import permutations
 from typing import NamedTuple
@@ -60,6 +60,30 @@ def needs_pickup(situation: Situation, deployment: str) -> bool:
         if groups and not _must_all_wait(situation, generation, groups):
             return True
     return False
+
+
+def would_overtake(situation: Situation, pending: Generation) -> bool:
+    """Say whether switches buffer packets for a register, and a generation was laid before that was known.
+
+    Its packets would meet the register first, and the buffered ones would be dropped as `overtaken`.
+    """
+    for generation in situation.state.generations_of(pending.deployment):
+        release = situation.state.release(generation.release)
+        for group in _not_resumed(situation, generation, _buffering(situation, generation)):
+            if release is None or group.node not in situation.fabric.switches:
+                continue
+            is_ordered = has_register_ahead(release, _goal(generation, group))
+            if is_ordered and not _resumes(pending, generation, group):
+                return True
+    return False
+
+
+def has_register_ahead(release: Release, goal: Run | Deliver) -> bool:
+    """Say whether packets that are headed for an entry have yet to meet a register of the tenant's."""
+    chain = release.chain
+    if not (isinstance(goal, Run) and chain.stateful_segments):
+        return False
+    return (goal.earlier_passes, goal.segment) <= (chain.passes - 1, max(chain.stateful_segments))
 
 
 def may_be_buffering(situation: Situation, deployment: str) -> bool:
@@ -114,8 +138,13 @@ def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]
                 yield _Group(node, entry, number)
 
 
-def _groups_without_route(situation: Situation, current: Generation) -> Iterator[_Group]:
-    """Follow the packets from every ingress, as the nodes would, to the groups that would buffer them."""
+def _groups_without_route(
+    situation: Situation, current: Generation, silent: Container[str] = ()
+) -> Iterator[_Group]:
+    """Follow the packets from every ingress, as the nodes would, to the groups that would buffer them.
+
+    The `silent` switches are taken for dead, although their neighbours may not have fenced them yet.
+    """
     entries = current.routing.entries
     ahead = []
     for endpoint in situation.endpoints_of(current):
@@ -130,6 +159,7 @@ def _groups_without_route(situation: Situation, current: Generation) -> Iterator
                 continue
             group = _Group(at.node, at.entry, number)
             live = [hop for hop in hops if not _is_link_dead(situation, current, at.node, hop.node)]
+            live = [hop for hop in live if hop.node not in silent]
             if not live and (hops or _wait_at(current, group)):
                 yield group
             elif live and live[0] not in seen:
@@ -166,13 +196,17 @@ def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[
 
 
 def _is_resumed(situation: Situation, generation: Generation, group: _Group) -> bool:
+    committed = (
+        later
+        for later in situation.state.generations_of(generation.deployment)
+        if later.stage is Stage.COMMITTED and situation.holds(group.node, later)
+    )
+    return any(_resumes(later, generation, group) for later in committed)
+
+
+def _resumes(later: Generation, generation: Generation, group: _Group) -> bool:
     resume = Resume(generation.number, group.entry, group.number)
-    for later in situation.state.generations_of(generation.deployment):
-        if later.stage is Stage.COMMITTED and situation.holds(group.node, later):
-            actions = [entry.action for entry in later.routing.entries[group.node]]
-            if resume in actions:
-                return True
-    return False
+    return any(entry.action == resume for entry in later.routing.entries.get(group.node, ()))
 
 
 # Picking them up
@@ -186,6 +220,8 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
         groups = list(_buffering(situation, generation))
         if generation is state.current(deployment):
             groups += _groups_without_route(situation, generation)
+            if release.chain.stateful_segments:  # A later generation would resume their packets too late.
+                groups += _groups_without_route(situation, generation, situation.observed.down)
             groups += _still_filling(situation, generation)
         begun = state.release(generation.release)
         for group in _not_resumed(situation, generation, dict.fromkeys(groups)):

@@ -8,6 +8,7 @@ from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.forwarding.entries import Hop, ordered_groups
 from tasuki.place import Chain, Route, Routing
+from tasuki.rollout.buffering import has_register_ahead
 from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
@@ -239,11 +240,10 @@ def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str,
 def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[int, tuple[int, ...]]]:
     if not (stateful := release.chain.stateful_segments):
         return {}
-    last_step = release.chain.passes - 1, max(stateful)
     waiting = [
         (Hop(wait.node, wait.entry), wait.group)
         for wait in (*generation.waits, *generation.silent_waits)
-        if isinstance(wait.goal, Run) and (wait.goal.earlier_passes, wait.goal.segment) <= last_step
+        if has_register_ahead(release, wait.goal)
     ]
     return ordered_groups(generation.routing.entries, stateful, waiting)
 

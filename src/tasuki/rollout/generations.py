@@ -9,7 +9,7 @@ from collections.abc import Collection
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
-from tasuki.rollout import accounts, counters, custody, losses
+from tasuki.rollout import accounts, buffering, counters, custody, losses
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.routes import is_a_repair, would_abandon_packets
 from tasuki.rollout.situation import Situation
@@ -54,6 +54,8 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     if release not in (state.release(deployment.serving), state.next_release(deployment)):
         return True
     if would_abandon_packets(situation, deployment, release):
+        return True
+    if release and buffering.would_overtake(situation, pending):
         return True
     if custody.is_outdated(situation, state.current(deployment.id), pending):
         return True
