@@ -9,7 +9,11 @@ import shutil
 import socket
 from pathlib import Path
 
+import msgspec
 import pytest
+
+from tasuki.forwarding import Deliver, Entry, Forward, Run
+from tasuki.rollout.state import Wait
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
@@ -74,3 +78,15 @@ def test_a_store_from_a_later_tasuki_is_refused_and_not_guessed_at():
 
 def test_a_store_is_migrated_once():
     assert schema.migration(schema.migrated({"serial": b"7"})) == {}
+
+
+def test_routes_that_were_stored_with_ranks_open_without_them():
+    run, ranked = ["Run", 1, 0, False, 0, []], ["Run", 1, 0, False, 0, [7, 2]]
+    entries = [[action, {}, [], False, 2] for action in (run, ranked, ["Deliver", 2, [7, 2]], ["Forward"])]
+    wait = {"node": "s", "entry": 0, "group": 0, "goal": ranked, "holds_ports": True}
+    old = {"routing": {"entries": {"s": entries}}, "waits": [wait]}
+    stored = schema.migrated({schema.VERSION_KEY: b"4", "generations/9": msgspec.msgpack.encode(old)})
+    new = msgspec.msgpack.decode(stored["generations/9"])
+    actions = [Run(1), Run(1, is_resumed=True), Deliver(2), Forward()]
+    assert new["routing"]["entries"]["s"] == msgspec.msgpack.decode(msgspec.msgpack.encode([Entry(each, {}, ()) for each in actions]))
+    assert msgspec.convert(new["waits"], list[Wait]) == [Wait("s", 0, 0, Run(1))]

@@ -4,13 +4,15 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, Deliver, Export, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding.entries import Purpose
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
 from tasuki.forwarding.packets import record
+from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import retry
-from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, stateless
-from tests.support.network import Step, datagram, frame
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateless
+from tests.support.network import Network, Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
 TURN_PACKETS = TURN_BYTES // (TENANT_MTU_BYTES - 200)
@@ -455,17 +457,22 @@ def test_so_it_does_if_the_new_routes_prefer_the_other_leaf_and_that_dies_first(
     assert kept_its_order(scene)
 
 
-def through(leaf: str, generation: int) -> Graph:
-    """The owner is b."""
+def through(leaf: str, generation: int, owner: str = "b") -> Graph:
     graph = Graph(generation, registers=(COUNT,))
-    run = graph.add("b", Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
+    run = graph.add(owner, Run(0, 1), {2: (graph.add("east", Deliver(2)),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add(leaf, Forward(), {0: (run,)}),)})
     return graph
 
 
-def with_a_packet_stuck_on_a() -> Scene:
-    scene = Scene(through("a", 1).routes())
-    scene.cut("a", "b")
+def taking_over_from_d(graph: Graph) -> Graph:
+    graph.stream("db", Purpose.HAND_OVER)
+    graph.earlier_holders = (ReplicaSet(("d",), 1),)
+    return graph
+
+
+def with_a_packet_stuck_on_a(owner: str = "b") -> Scene:
+    scene = Scene(through("a", 1, owner).routes())
+    scene.cut("a", owner)
     scene.send("west", VNI, frame(0, 0))
     scene.run()
     return scene
@@ -473,10 +480,9 @@ def with_a_packet_stuck_on_a() -> Scene:
 
 def test_an_owner_whose_waits_end_together_runs_the_earliest_packets_first():
     """Its cells come late, since a switch on their way is short of a core."""
-    scene, graph = with_a_packet_stuck_on_a(), through("c", 2)
+    scene, graph = with_a_packet_stuck_on_a("d"), taking_over_from_d(through("c", 2))
     late = graph.add("b", Run(0, 1, is_resumed=True), {2: (graph.add("east", Deliver(2)),)})
     graph.add("a", Resume(1, 0, 0), {0: (late,)})
-    graph.stream("db", Export((COUNT,), hand_over=True), (COUNT,))
     scene.prepare(graph.routes())
     scene.paused.add("d")
     scene.commit("west", "tenant", (1, 2))
@@ -504,15 +510,15 @@ ONE_OVERTAKEN = {"entered": 2, "delivered": 1, "overtaken": 1}
 
 
 def test_an_owner_that_lacked_its_cells_at_first_runs_no_stuck_packet_late():
-    scene, second = with_a_packet_stuck_on_a(), through("c", 2)
-    second.stream("db", Export((COUNT,), hand_over=True), (COUNT,))
+    scene, second = with_a_packet_stuck_on_a("d"), taking_over_from_d(through("c", 2))
     scene.prepare(second.routes())
-    scene.cut("d", "b")
+    scene.sever("d", "b")
     scene.commit("west", "tenant", (1, 2))
     scene.commit("d", "tenant", (1, 2))
     scene.send("west", VNI, frame(0, 1))
     scene.run()
     assert scene.progress(2)["b"].lacking
+    scene.severed.clear()
     for _ in range(3):
         scene.retry("b")
         scene.tick_all()
@@ -551,3 +557,16 @@ def test_packets_that_a_switch_loses_with_its_routes_are_not_said_to_have_had_no
     scene = with_a_packet_stuck_on_a()
     scene.remove("a", 1)
     assert scene.counts("tenant") == {"entered": 1, "switch_failure": 1}
+
+
+def test_what_a_rack_has_kept_for_a_port_enters_before_a_packet_that_comes_in_the_turn_of_its_commit():
+    scene = Network(square())
+    scene.nodes["west"].await_ports({VNI: "tenant"})
+    for name, routes in through("a", 1).routes().items():
+        scene.install(name, routes)
+    scene.run()
+    scene.send("west", VNI, frame(0, 0))
+    scene.nodes["west"].commit("tenant", (1,))
+    scene.send("west", VNI, frame(0, 1))
+    scene.run()
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]

@@ -5,7 +5,7 @@ import math
 import pytest
 
 from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
-from tasuki.forwarding.messages import Claim, Recall
+from tasuki.forwarding.messages import Recall
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
 from tests.forwarding.test_rebinding import retry
@@ -310,23 +310,21 @@ def test_an_owner_that_returns_runs_no_packet_before_those_that_its_standby_coul
 
 
 def test_an_owner_that_is_deposed_passes_on_first_what_it_could_not_run():
-    second = stateful(2, "b", earlier="c")
+    """It has lost both routes to its standby, and the standby has the arbiter's vote."""
     scene = Scene(stateful(1, "b"))
-    scene.prepare(second)
-    scene.cut("c", "a")
-    scene.flip(second)
-    scene.run()
-    send(scene)
-    scene.run()
-    assert scene.progress(2)["b"].buffered
-    scene.nodes["b"].receive("d", Claim(2, 0))
-    scene.pump("b")
+    for neighbour in "cd":
+        scene.sever("b", neighbour)
+    for _ in range(2):
+        send(scene)
+        run_without(scene, ("b", "a"))
+    assert scene.progress(1)["b"].buffered
+    scene.severed.clear()
     send(scene)
     scene.run()
     for _ in range(3):
         retry(scene)
         scene.tick_all()
-    assert delivered(scene) == [0, 1]
+    assert delivered(scene) == [0, 1, 2]
 
 
 def test_a_packet_on_a_switch_that_is_short_of_a_core_for_long_is_not_run_late():

@@ -5,7 +5,8 @@ import pstats
 
 import pytest
 
-from tasuki.forwarding import TO_STANDBY, Deliver, Export, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding.entries import Purpose
 from tasuki.forwarding.machine import Batch
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tests.forwarding.test_machine import Scene
@@ -33,8 +34,8 @@ def with_resumes(generation, resumes):
     spare = graph.add("d", Run(0, 1, standby=True), {2: (graph.add("east", Deliver(2)),)})
     first = graph.add("c", Forward(), {0: (two_passes(graph, spare, is_resumed=False),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (first,)})
-    graph.stream("bd", Export((COUNT,), relays=0), (COUNT,))
-    graph.stream("bcd", Export((), witness_of=(COUNT,), relays=1), (COUNT,))
+    graph.stream("bd", Purpose.WRITES)
+    graph.stream("bcd", Purpose.WITNESS, arbiter="c")
     resumed = two_passes(graph, spare, is_resumed=True)
     for resume in resumes:
         graph.add("c", resume, {0: (resumed,)})

@@ -1,7 +1,8 @@
 """A model of marks: two flows of one port cross a group with two ways to a register.
 
 Each way is first in, first out. Both flows share lane 0 until the flip, which moves one of them to lane 1.
-The old generation's ways may deliver at any later time, as a `Resume` would.
+The old generation's ways may deliver at any later time, as a `Resume` would. A segment that drops or copies
+packets is checked apart, in `tests/forwarding/test_marks.py`.
 """
 
 import enum
@@ -9,7 +10,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 REORDER = "a packet has met the register after a later one of its flow"
-NEEDLESS_DROP = "a packet was dropped as late, although no wait had ended early"
+NEEDLESS_DROP = "a packet was dropped as late, although no hop had changed and no wait had ended early"
 
 
 class MarksFault(enum.Enum):
@@ -26,27 +27,18 @@ class Packet(NamedTuple):
     generation: int
     lane: int
     number: int
-    way: int
     flow: int
     serial: int
 
-    def is_before(self, other: "Packet") -> bool:
-        return self.generation < other.generation or (self[:2] == other[:2] and self.number < other.number)
 
-
-class Mark(NamedTuple):
-    number: int = 0
-    way: int = 0
-
-
-FRESH = (Mark(), Mark())
+FRESH = (0, 0)
 
 
 class Cells(NamedTuple):
     """The port's newest generation and its lanes' marks. Only the check reads each flow's `last_met`."""
 
     generation: int = 0
-    marks: tuple[Mark, ...] = FRESH
+    marks: tuple[int, ...] = FRESH
     last_met: tuple[int, ...] = (0, 0)
 
 
@@ -75,13 +67,15 @@ class Step(NamedTuple):
 class Marks:
     """A fault loses a packet, or has the standby take over.
 
-    If it `is_patient`, no wait ends while an earlier packet is on its way, and then none may be dropped.
+    If it `is_patient`, a flip waits until the old generation has closed, and no group changes its hop. Then
+    no packet may be dropped.
     """
 
     def __init__(
         self, *, packets=4, turns=2, faults=2, is_patient=False, planted: MarksFault | None = None
     ) -> None:
-        self._packets, self._turns, self._is_patient, self._planted = packets, turns, is_patient, planted
+        self._packets, self._is_patient, self._planted = packets, is_patient, planted
+        self._turns = 0 if is_patient else turns
         self.start = State(faults)
 
     def violation(self, state: State) -> str | None:
@@ -98,11 +92,8 @@ class Marks:
         if not state.generation:
             yield Step("the port flips", state._replace(generation=1, numbers=(0, 0), turns=0))
         yield from self._arrivals(state)
-        for packet in state.held:
-            is_first = not any(other.is_before(packet) for other in state.held)
-            is_early = any(other.is_before(packet) for way in state.ways for other in way)
-            if is_first and not (self._is_patient and is_early):
-                yield Step(f"the wait of packet {packet.serial} ends", _run(state, packet))
+        if state.held and not self._is_patient:
+            yield Step(f"the wait of packet {state.held[0].serial} ends", _run(state, state.held[0]))
         if state.faults_left:
             # The model of terms shows that the new owner has the cells of every packet that has left.
             forgets = self._planted is MarksFault.MARKS_ARE_NOT_REPLICATED
@@ -120,7 +111,7 @@ class Marks:
                 MarksFault.ONE_NUMBER_FOR_A_GENERATION: {1},
             }
             for number in wrong.get(self._planted, {last + 1}):
-                packet = Packet(state.generation, lane, number, state.turns, flow, serial)
+                packet = Packet(state.generation, lane, number, flow, serial)
                 way = 2 * state.generation + state.turns % 2
                 ways = _with(state.ways, way, (*state.ways[way], packet))
                 new = state._replace(entered=serial, numbers=_with(state.numbers, lane, number), ways=ways)
@@ -130,7 +121,7 @@ class Marks:
         for at, way in enumerate(state.ways):
             if way:
                 rest = state._replace(ways=_with(state.ways, at, way[1:]))
-                held = tuple(sorted((*state.held, way[0]), key=lambda packet: packet[:3]))
+                held = (*state.held, way[0])
                 yield Step(f"packet {way[0].serial} arrives", rest._replace(held=held))
                 if state.faults_left:
                     yield Step(
@@ -155,18 +146,14 @@ class Marks:
             and self._planted is not MarksFault.NO_MARK_FOR_THE_GENERATION
         ):
             return True
-        return packet.generation <= cells.generation and packet.number < cells.marks[packet.lane].number
+        return packet.generation <= cells.generation and packet.number < cells.marks[packet.lane]
 
 
 def _is_due(state: State, packet: Packet) -> bool:
-    if any(other.is_before(packet) for other in state.held):
-        return False
-    mark = state.cells.marks[packet.lane]
-    if packet.generation > state.cells.generation:
-        if any(state.ways[:2]):
-            return False  # The older generation has not closed.
-        mark = Mark()
-    return packet.way == mark.way or packet.number <= mark.number + 1
+    """A later generation waits until the older has closed."""
+    return not packet.generation or not (
+        any(state.ways[:2]) or any(not each.generation for each in state.held)
+    )
 
 
 def _run(state: State, packet: Packet) -> State:
@@ -174,7 +161,7 @@ def _run(state: State, packet: Packet) -> State:
     marks = FRESH if packet.generation > old.generation else old.marks
     cells = Cells(
         max(old.generation, packet.generation),
-        _with(marks, packet.lane, Mark(packet.number, packet.way)),
+        _with(marks, packet.lane, packet.number),
         _with(old.last_met, packet.flow, packet.serial),
     )
     violation = REORDER if packet.serial < old.last_met[packet.flow] else state.violation

@@ -1,10 +1,11 @@
-"""Packets that have waited on a switch are not passed by later ones of their flow."""
+"""Packets that have waited on a switch meet no register after later ones of their flow."""
 
 from dataclasses import replace
 
 import pytest
 
 from tasuki.fabric import Endpoint, Link, Switch
+from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_full_links import fabric
@@ -28,14 +29,26 @@ def on_spines(cluster: Scenario, segments: str, **options) -> None:
     cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(avoid)))
 
 
-def is_in_order(cluster: Scenario, first: int) -> bool:
-    sent = [id(packet) for packet in cluster.promises.packets[first:]]
-    orders = cluster.promises.arrivals, *cluster.promises.met.values()
-    return all([id(packet) for packet in order if id(packet) in sent] == sent for order in orders)
+def meets_registers_in_order(cluster: Scenario, first: int) -> bool:
+    """Packets may be lost."""
+    numbers = {id(packet): number for number, packet in enumerate(cluster.promises.packets[first:])}
+    orders = (
+        [numbers[id(each)] for each in met if id(each) in numbers] for met in cluster.promises.met.values()
+    )
+    return all(order == sorted(order) for order in orders)
+
+
+def check_order_and_losses(cluster: Scenario, first: int) -> None:
+    """The failure began with the `first` packet. Only those of its first second may be overtaken."""
+    assert meets_registers_in_order(cluster, first)
+    sent = cluster.promises.packets[first:]
+    lost = [packet for packet in sent if not packet.delivered]
+    assert all(round(packet.sent_s - sent[0].sent_s, 3) <= 1 for packet in lost)
+    assert len(lost) == packet_counts(cluster.leader.state)["a"]["overtaken"]
 
 
 @pytest.mark.parametrize(("old", "new"), [("x", "y"), ("xR", "yR"), ("xRS", "yRS")])
-def test_a_host_that_is_fenced_as_a_flip_leaves_it_reorders_no_flow(old, new):
+def test_a_host_that_is_fenced_as_a_flip_leaves_it_costs_at_most_a_second_and_no_order(old, new):
     cluster = Scenario(small_clos(spines=4))
     on_spines(cluster, old, copies=1)
     cluster.settle()
@@ -52,11 +65,11 @@ def test_a_host_that_is_fenced_as_a_flip_leaves_it_reorders_no_flow(old, new):
     send(cluster, 5)
     idle(cluster, 1)
     assert cluster.deployment("a").serving == target
-    assert is_in_order(cluster, first)
+    check_order_and_losses(cluster, first)
 
 
 @pytest.mark.parametrize("pause_s", [1.2, 1.5, 1.8, 2.2, 2.6])
-def test_a_pause_of_the_only_spine_reorders_no_flow(pause_s):
+def test_a_pause_of_the_only_spine_loses_no_packet(pause_s):
     cluster = Scenario(fabric("wa9 as9 sb9 be9", "a", from_rack="w", to_rack="e"))
     cluster.deploy("a", "x", copies=1, blocks=1, pps=1)
     first = len(cluster.promises.packets)
@@ -66,11 +79,12 @@ def test_a_pause_of_the_only_spine_reorders_no_flow(pause_s):
     cluster.wiring.processes["s"].paused = False
     send(cluster, 3)
     idle(cluster, 5)
-    assert is_in_order(cluster, first)
+    check_order_and_losses(cluster, first)
 
 
-def leaf_cut_from_the_only_spine(*, cut_s: float) -> bool:
-    """The other leaf has the same first segment. Says whether the flow has stayed in order."""
+@pytest.mark.parametrize("cut_s", [1.4, 2.0, 2.5, 3.0])
+def test_packets_on_a_leaf_that_is_cut_from_the_only_spine_are_not_run_late(cut_s):
+    """The other leaf has the same first segment."""
     switches = {name: Switch(name, MODEL, "all") for name in "abcd"}
     switches["s"] = Switch("s", replace(MODEL, name="plain", stages=0), "all")
     racks = {"east": Endpoint("east", ("a", "c")), "west": Endpoint("west", ("b", "d"))}
@@ -84,45 +98,7 @@ def leaf_cut_from_the_only_spine(*, cut_s: float) -> bool:
     cluster.wiring.cut.clear()
     send(cluster, 3)
     idle(cluster, 8)
-    return is_in_order(cluster, first)
-
-
-def test_later_packets_do_not_go_round_those_that_wait_for_a_hold_down_to_end():
-    assert leaf_cut_from_the_only_spine(cut_s=1.4)
-
-
-@pytest.mark.parametrize("cut_s", [2.0, 2.5, 3.0])
-def test_nor_those_whose_link_was_taken_for_dead(cut_s):
-    assert leaf_cut_from_the_only_spine(cut_s=cut_s)
-
-
-@pytest.mark.xfail(reason="A rack that is invited waits for no packets of older routes.", strict=True)
-def test_new_routes_do_not_pass_the_packets_that_wait_for_a_paused_rack():
-    cluster = Scenario()
-    cluster.deploy("a", "x")
-    rack, first = max(cluster.fabric.endpoints), len(cluster.promises.packets)
-    cluster.wiring.long_silent.add(rack)
-    cluster.wiring.processes[rack].paused = True
-    with cluster.stalled():
-        send(cluster, 2)
-    cluster.until(lambda: cluster.leader.state.current("a").invited)
-    cluster.out_of_reach.add(rack)
-    cluster.wiring.processes[rack].paused = False
-    send(cluster, 1)
-    cluster.out_of_reach.clear()
-    idle(cluster, 5)
-    arrived = [id(packet) for packet in cluster.promises.arrivals if packet.to_port == 2]
-    sent = [id(packet) for packet in cluster.promises.packets[first:] if id(packet) in arrived]
-    assert [each for each in arrived if each in sent] == sent
-
-
-def meets_registers_in_order(cluster: Scenario, first: int) -> bool:
-    """Packets may be lost."""
-    numbers = {id(packet): number for number, packet in enumerate(cluster.promises.packets[first:])}
-    orders = (
-        [numbers[id(each)] for each in met if id(each) in numbers] for met in cluster.promises.met.values()
-    )
-    return all(order == sorted(order) for order in orders)
+    check_order_and_losses(cluster, first)
 
 
 def test_packets_that_wait_for_a_receipt_meet_no_later_register_once_a_backup_has_passed_them():

@@ -53,12 +53,12 @@ class LeaderlessWorld(World):
         self.fail_node(name, kind, seconds)
 
     def _check_losses_are_exact(self):
-        """Only what was on a link when it broke may be lost. With no restart, nothing is overestimated."""
+        """Only what was on a link that broke, or was overtaken, may be lost. Nothing is overestimated."""
         lost = [packet.deployment for packet in self.promises.packets if not packet.delivered]
         for name, counts in packet_counts(self.leader.state).items():
             if name != NO_DEPLOYMENT:
                 expect(
-                    counts["switch_failure"] == lost.count(name),
+                    counts["switch_failure"] + counts["overtaken"] == lost.count(name),
                     NO_DROPS,
                     f"{name} lost {lost.count(name)}: {counts}",
                 )
@@ -81,15 +81,18 @@ def test_a_leader_that_comes_amid_pauses_drops_nothing_that_has_a_path(segments,
     cluster.deploy("a", segments)
     cluster.leader = None
     first, second = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    paused_at_s = []
     for tick in range(120):
         cluster.has_election = tick >= election_tick
         if switch := {2: first, 16: second}.get(tick):
             cluster.fail_node(switch, "pause", 1.3)
+            paused_at_s.append(cluster.now_s)
         cluster.tick(cluster.send_packets)
     cluster.settle()
-    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    lost = [packet.sent_s for packet in cluster.promises.packets if not packet.delivered]
+    assert all(any(abs(sent_s - at_s) < 1.01 for at_s in paused_at_s) for sent_s in lost)
     counts = packet_counts(cluster.leader.state)["a"]
-    assert (counts["no_path"], counts["switch_failure"]) == (0, lost)
+    assert (counts["no_path"], counts["switch_failure"] + counts["overtaken"]) == (0, len(lost))
 
 
 def test_packets_wait_for_links_in_hold_down():

@@ -569,7 +569,8 @@ def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], floa
                 every_s = policy.sweep_for_silent_every_s
                 doubtful.add(place)
             else:
-                every_s = math.inf if state.pending(generation.deployment) else policy.sweep_every_s
+                has_routes_coming = state.pending(generation.deployment) or _is_resumed(situation, generation, group)
+                every_s = math.inf if has_routes_coming else policy.sweep_every_s
                 if place not in doubtful and _is_in_doubt(situation, generation, group):
                     doubtful.add(place)
             intervals_s[place] = max(intervals_s[place], every_s)
