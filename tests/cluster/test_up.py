@@ -93,7 +93,7 @@ def test_two_signals_at_once_make_one_planned_stop(tmp_path):
                 os.kill(supervisor.pid, number)
     assert supervisor.returncode == 0
     tasuki("store", "backup", tmp_path / "backup", "--state", tmp_path).check_returncode()
-    assert recovery.state_of(read_backup(tmp_path / "backup")).is_stopped
+    assert recovery.state_of(read_backup(tmp_path / "backup")).stop
 
 
 def test_a_folder_is_taken_only_once_the_last_supervisors_processes_have_ended(tmp_path, monkeypatch):

@@ -473,7 +473,7 @@ def test_cells_that_a_stop_could_not_save_are_still_there_at_the_start():
 def test_the_cells_that_an_interrupted_stop_loses_are_reported():
     cluster = counting_cluster()
     cluster.leader.ask(reconciler.Stop("operator"))
-    while not cluster.leader.state.is_stopped:
+    while not cluster.leader.state.stop:
         cluster.leader.work()
     assert not cluster.leader.state.saved_cells
     cluster.leader = None

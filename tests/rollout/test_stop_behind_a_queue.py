@@ -1,8 +1,8 @@
-"""A stop saves a register only once the last packet has run on it, however deep a queue that waits in."""
+"""A stop ends only once every queued or buffered packet is out, and saves registers only then."""
 
 import pytest
 
-from tasuki.rollout import reconciler
+from tasuki.rollout import packet_counts, reconciler
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import REGISTER, expect_counting_to_go_on, losses
 from tests.rollout.test_dead_links import send_across
@@ -24,12 +24,26 @@ def with_a_queue_before_the_owner() -> Scenario:
     return cluster
 
 
-def stop(cluster: Scenario) -> list[str]:
-    """Returns what it has not saved."""
-    ticket = cluster.leader.ask(reconciler.Stop("operator"))
+def ask_for_a_stop(cluster: Scenario) -> int:
+    return cluster.leader.ask(reconciler.Stop("operator"))
+
+
+def answer_to(cluster: Scenario, ticket: int) -> list[str]:
+    """Returns what the stop has not saved."""
+    deadline_s = cluster.now_s + 60
     while ticket not in cluster.leader.answers:
+        assert cluster.now_s < deadline_s
         idle(cluster, cluster.tick_s)
     return cluster.leader.answers[ticket]
+
+
+def stop(cluster: Scenario) -> list[str]:
+    return answer_to(cluster, ask_for_a_stop(cluster))
+
+
+def buffering_nodes(cluster: Scenario) -> set[str]:
+    reports = cluster.situation.observed.reports.items()
+    return {node for node, report in reports if any(each.buffered for each in report.generations.values())}
 
 
 def expect_all_to_outlast_a_restart(cluster: Scenario) -> None:
@@ -45,18 +59,21 @@ def test_a_stop_waits_for_as_long_as_a_queue_moves():
     expect_all_to_outlast_a_restart(cluster)
 
 
-def test_a_register_is_not_called_saved_while_a_queue_stands_before_it():
+def test_a_stop_neither_gives_up_nor_saves_a_register_while_a_queue_stands_before_it():
     cluster = with_a_queue_before_the_owner()
     machine = cluster.wiring.processes["h"].machine
     take = machine.take
     machine.take = lambda to, credit_bytes: take(to, credit_bytes) if to != "m" else []
-    assert stop(cluster) == [f"the register {REGISTER} on m"]
+    ticket = ask_for_a_stop(cluster)
+    idle(cluster, 120)
+    assert ticket not in cluster.leader.answers
+    assert REGISTER in cluster.leader.state.current("a").keepers
     del machine.take
-    assert not stop(cluster)
+    assert not answer_to(cluster, ticket)
     expect_all_to_outlast_a_restart(cluster)
 
 
-def test_it_waits_too_if_the_packets_are_dropped_once_they_have_run():
+def test_a_stop_waits_for_a_queue_whose_packets_are_dropped_once_they_have_run():
     cluster = with_a_queue_before_the_owner()
     port = cluster.build("a", "X").chain.service.ports[0]
     for _ in range(PACKETS):
@@ -65,22 +82,71 @@ def test_it_waits_too_if_the_packets_are_dropped_once_they_have_run():
     assert not stop(cluster)
 
 
-@pytest.mark.xfail(reason="No count shows that they move.", raises=AssertionError, strict=True)
-def test_and_if_they_are_buffered_for_a_rack_that_has_failed():
+@pytest.mark.parametrize(
+    ("fault", "seconds"), [("kill", 1000), ("pause", 1.5), ("pause", 8), ("pause", 1000)]
+)
+def test_a_stop_saves_the_last_write_of_a_queue_whose_rack_fails(fault, seconds):
     cluster = with_a_queue_before_the_owner()
-    cluster.fail_node(cluster.build("a", "X").chain.service.ports[1].endpoint, "kill", 1000)
-    assert f"the register {REGISTER} on m" not in stop(cluster)
+    cluster.fail_node("to_rack", fault, seconds)
+    is_still_silent = (fault, seconds) == ("pause", 1000)
+    assert stop(cluster) == ["the latest counts on to_rack"] * is_still_silent
+    assert len(cluster.promises.seen[REGISTER]) == len(cluster.promises.packets)
+    assert not buffering_nodes(cluster) - {"to_rack"}
+    cluster.wiring.start("to_rack") if fault == "kill" else None
+    restart_all(cluster)
+    cluster._later.clear()
+    expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
 
 
-@pytest.mark.xfail(reason="A stop's routes resume no packets.", raises=AssertionError, strict=True)
-def test_a_stop_that_begins_in_an_owners_pause_lets_the_buffered_packets_arrive():
+def with_packets_buffered_for(node: str, *, paused_s: float) -> tuple[Scenario, list]:
+    """The first packet goes into the paused node, and so shows its neighbour that the link is dead."""
     cluster = Scenario(fabric("wh9 hm9 me9", "m", from_rack="w", to_rack="e"))
     cluster.deploy("a", "X", copies=1)
     idle(cluster, 1)
-    cluster.fail_node("m", "pause", 4)
-    idle(cluster, 1.2)
+    cluster.fail_node(node, "pause", paused_s)
+    send_across(cluster, 1)
+    idle(cluster, 1.6)
     sent = send_across(cluster, 5)
-    idle(cluster, 0.05)
-    unsaved = stop(cluster)
-    idle(cluster, 2)
-    assert unsaved or all(packet.delivered for packet in sent)
+    idle(cluster, 0.3)
+    assert buffering_nodes(cluster)
+    return cluster, sent
+
+
+@pytest.mark.parametrize("paused_s", [2.5, 4, 6])
+@pytest.mark.parametrize("node", ["w", "h", "m", "e"])
+def test_a_stop_that_begins_while_packets_are_buffered_for_a_paused_switch_lets_them_arrive(node, paused_s):
+    cluster, sent = with_packets_buffered_for(node, paused_s=paused_s)
+    assert not stop(cluster)
+    assert all(packet.delivered for packet in sent)
+    restart_all(cluster)
+    expect_counting_to_go_on(cluster)
+
+
+def test_the_routes_that_take_buffered_packets_on_let_no_new_packet_in():
+    cluster, sent = with_packets_buffered_for("m", paused_s=4)
+    ticket = ask_for_a_stop(cluster)
+    idle(cluster, 0.5)
+    late = []
+    while ticket not in cluster.leader.answers:
+        late += send_across(cluster, 1)
+        idle(cluster, cluster.tick_s)
+    assert all(packet.delivered for packet in sent)
+    assert late
+    assert not any(packet.trail for packet in late)
+
+
+def test_packets_buffered_for_a_switch_that_stays_silent_are_dropped_and_counted_before_a_stop_ends():
+    cluster, sent = with_packets_buffered_for("h", paused_s=1000)
+    assert not stop(cluster)
+    assert not buffering_nodes(cluster)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] == len(sent)
+
+
+def test_a_new_leader_carries_a_stop_on_with_no_request():
+    cluster, sent = with_packets_buffered_for("m", paused_s=4)
+    ask_for_a_stop(cluster)
+    idle(cluster, 0.3)
+    cluster.leader = cluster.leader_type(cluster)
+    idle(cluster, 5)
+    assert all(packet.delivered for packet in sent)

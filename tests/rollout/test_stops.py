@@ -10,7 +10,7 @@ from tasuki.errors import InputError, UnavailableError
 from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.rollout import (
     State,
-    accounts,
+    Totals,
     intent,
     maintenance_progress,
     packet_counts,
@@ -160,9 +160,23 @@ def test_a_leave_to_drop_that_is_withdrawn_during_a_stop_cuts_no_rack_off():
     assert not world.leader.state.current("a").routing.stranded
 
 
-def test_a_start_waits_for_a_late_switch_before_it_overloads_the_way_round():
+def test_a_restore_does_not_forget_that_a_leave_to_drop_was_withdrawn():
+    world = Scenario()
+    world.deploy("a", "xy")
+    leaves = world.fabric.endpoints[min(world.fabric.endpoints)].switches
+    world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=True)
+    world.until(lambda: progress_of(world, "m") == "ready")
+    restore(world, intent.request_maintenance(world.situation, "m", leaves, "operator", allow_drops=False))
+    world.wait(15)
+    assert version_met(world, "a") == 1
+
+
+@pytest.mark.parametrize("is_to_be_drained", [False, True])
+def test_a_start_waits_for_a_late_switch_before_it_overloads_the_way_round(is_to_be_drained):
     world = with_a_thin_detour()
     stop(world)
+    if is_to_be_drained:
+        world.change(intent.request_maintenance, "m", ["m"], "operator", allow_drops=False)
     world.out_of_reach.add("m")
     world.wait(2)
     start(world)
@@ -342,7 +356,7 @@ def test_a_stop_just_after_every_node_has_restarted_holds(after_s):
     world.wait(after_s)
     stop(world)
     world.wait(5)
-    assert world.leader.state.is_stopped
+    assert world.leader.state.stop
 
 
 @pytest.mark.parametrize("restarted_port", [None, 0, 1])
@@ -418,18 +432,22 @@ def test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_eve
     assert counts["entered"] == counts["delivered"] >= 400
 
 
-def test_earlier_drops_outside_the_routes_hide_none_of_them():
+def test_earlier_drops_outside_the_routes_hide_no_packet_that_a_restore_loses():
     world = Scenario()
     world.deploy("a", "x")
-    situation = world.situation.draft()
-    before = packet_counts(situation.state)["a"]
-    unclosed = before["entered"] - before["delivered"]
-    counts = {"entered": 50 - unclosed, "delivered": 40, "cpu_unread": 30, "endpoint_overload": 9}
-    add_to_totals(situation.state, "a", counts=counts | {"over_demand": 103, SHED_EXCESS: 100})
-    accounts.book_unclosed_routes(
-        situation, replace(world.deployment("a"), has_unclosed_routes=True), is_first_time=True
-    )
-    assert packet_counts(situation.state)["a"]["switch_failure"] == 7
+    world.send_packets = lambda: None
+    world.wait(5)
+    latest = world.leader.state.draft()
+    counts = {"entered": 50, "delivered": 40, "cpu_unread": 30, "endpoint_overload": 9}
+    add_to_totals(latest, "a", counts=counts | {"over_demand": 103, SHED_EXCESS: 100})
+    world.change(lambda _: latest)
+    restore(world)
+    world.settle()
+    assert packet_counts(world.leader.state)["a"]["switch_failure"] == 7
+
+
+def count_gaps(world: Scenario) -> int:
+    return world.leader.state.totals.get("a", Totals()).count_gaps
 
 
 def lost_in_a_restore(world: Scenario, restore_it: Callable[[], None]) -> tuple[int, int]:
@@ -454,16 +472,16 @@ def lost_in_a_restore(world: Scenario, restore_it: Callable[[], None]) -> tuple[
     return lost, counts["no_path"] + counts["switch_failure"]
 
 
-def test_a_rack_that_is_silent_through_a_restore_hides_none_of_them():
+def test_a_rack_that_is_silent_through_a_restore_hides_no_lost_packet():
     world = Scenario()
     world.deploy("a", "x")
     world.out_of_reach.add(min(world.fabric.endpoints))
     lost, counted = lost_in_a_restore(world, lambda: restore(world))
     assert counted >= lost > 0
+    assert not count_gaps(world)
 
 
-@pytest.mark.parametrize("is_heard_first", [False, True])
-def test_nor_does_one_that_crashes_before_it_is_heard_again(is_heard_first):
+def with_a_rack_that_crashes_after_a_restore(*, is_heard_first: bool) -> tuple[Scenario, int, int]:
     def restore_and_crash():
         restore(world)
         world.wait(1)
@@ -477,13 +495,23 @@ def test_nor_does_one_that_crashes_before_it_is_heard_again(is_heard_first):
     world.deploy("a", "x")
     rack = world.promises.stored["a"][1].chain.service.ports[0].endpoint
     world.out_of_reach.add(rack)
-    lost, counted = lost_in_a_restore(world, restore_and_crash)
+    return world, *lost_in_a_restore(world, restore_and_crash)
+
+
+def test_a_rack_that_crashes_once_it_has_been_heard_after_a_restore_hides_no_lost_packet():
+    world, lost, counted = with_a_rack_that_crashes_after_a_restore(is_heard_first=True)
     assert counted >= lost > 0
     assert packet_counts(world.leader.state)["a"]["entered"] == len(world.promises.packets)
+    assert not count_gaps(world)
 
 
-@pytest.mark.xfail(reason="Nothing says that the racks' counts belong with those in the backup.", strict=True)
-def test_nor_does_the_loss_of_the_store():
+def test_the_loss_is_reported_as_unknown_if_a_rack_crashes_unheard_after_a_restore():
+    world, lost, _ = with_a_rack_that_crashes_after_a_restore(is_heard_first=False)
+    assert lost > 0
+    assert count_gaps(world) == 1
+
+
+def test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore():
     def restore_onto_nothing():
         latest = world.leader.state
         state = restoring.restored(saved, world.fabric, after_serial=latest.serial, now_s=world.now_s)
@@ -493,5 +521,16 @@ def test_nor_does_the_loss_of_the_store():
     world = Scenario()
     world.deploy("a", "x")
     saved = world.leader.state
-    lost, counted = lost_in_a_restore(world, restore_onto_nothing)
-    assert counted >= lost
+    lost, _ = lost_in_a_restore(world, restore_onto_nothing)
+    assert lost > 0
+    assert (count_gaps(world), world.leader.state.totals["a"].counter_losses) == (1, 1)
+
+
+def test_a_restore_of_a_stopped_cluster_leaves_no_gap_although_every_node_restarts():
+    world = Scenario()
+    world.deploy("a", "x")
+    stop(world)
+    restore(world)
+    restart_all(world)
+    world.settle()
+    assert not count_gaps(world)

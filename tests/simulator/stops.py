@@ -45,7 +45,7 @@ class StoppingWorld(World):
     def check_stored(self, state: State) -> None:
         """Only a flip changes the version that serves, and no two deployments have a VNI."""
         super().check_stored(state)
-        self._starting = {name for name, each in state.deployments.items() if each.is_starting}
+        self._starting = {name for name, each in state.deployments.items() if each.is_interrupted}
         for name, deployment in state.deployments.items():
             serving = state.release(deployment.serving)
             version = serving.version if serving else 0
@@ -85,7 +85,7 @@ class StoppingWorld(World):
         self.after(5, self._start)
 
     def _start(self) -> None:
-        if self.leader and not self.leader.state.is_stopped:
+        if self.leader and not self.leader.state.stop:
             self._is_stopping = False
             return
         self.after(0.2, self._start)

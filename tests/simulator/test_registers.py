@@ -75,7 +75,7 @@ class PausingWorld(World):
         ticket = (leader := self.leader).ask(reconciler.Stop("operator"))
         while leader is self.leader and ticket not in leader.answers:
             self.tick(lambda: None)
-        while self.leader is None or self.leader.state.is_stopped:
+        while self.leader is None or self.leader.state.stop:
             if self.leader:
                 self.change(stopping.resume, "operator")
             self.tick(lambda: None)

@@ -83,7 +83,7 @@ class Health:
         controllers = self._leader.fleet.controllers()
         down: dict[str, api.Role] = {each.name: "controller" for each in controllers if not each.alive}
         situation = self._leader.situation()
-        for name in () if situation.state.is_stopped else situation.observed.down:
+        for name in () if situation.state.stop else situation.observed.down:
             is_due_back = situation.now_s < situation.observed.down[name] + RESTART_TAKES_S
             if situation.state.node(name).is_restarting and is_due_back:
                 continue

@@ -86,6 +86,34 @@ def _set_idle_counts_apart(tables: Tables) -> None:
             tables["idle_counts"][node] = counts
 
 
+def _give_deployments_run_states(tables: Tables) -> None:
+    """Turn the flags of a stop or a restore into each deployment's run state, and one record of the stop.
+
+    A stopped deployment begins as `closing`. The leader finds out from the nodes how far its stop had come.
+    """
+    if [node for node in tables["nodes"].values() if node.pop("stopped", False)]:
+        boots = {name: node["boot"] for name, node in tables["nodes"].items()}
+        tables["stops"]["cluster"] = {"asked_s": 0.0, "boots": boots}
+    for tally in tables["tallies"].values():
+        tally.pop("unclosed", None)
+        tally.pop("unfinished", None)
+    committed = [each for each in tables["generations"].values() if each["stage"] != "pending"]
+    current = {each["deployment"]: each for each in sorted(committed, key=lambda each: each["number"])}
+    for name, deployment in tables["deployments"].items():
+        is_starting, load = deployment.pop("is_starting", False), deployment.pop("load_at_stop", {})
+        has_routes = name in current and current[name]["release"] is not None
+        if name in current and not has_routes:
+            current[name]["routing"]["load"] = load
+        if deployment.pop(
+            "has_unclosed_routes", False
+        ):  # A restore was still waiting for some rack's counts.
+            tables["totals"].setdefault(name, {})["count_gaps"] = 1
+        if tables["stops"]:
+            deployment["run_state"] = "closing"
+        elif is_starting:
+            deployment["run_state"] = "opening" if has_routes else "starting"
+
+
 _STEPS_TO_4: list[Callable[[Tables], None]] = [
     _page_saved_cells,
     _date_the_builds,
@@ -120,6 +148,7 @@ def _describe_saved_cells(tables: Tables) -> None:
 
 _STEPS_TO_5: list[Callable[[Tables], None]] = [
     _describe_saved_cells,
+    _give_deployments_run_states,
 ]
 
 _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (

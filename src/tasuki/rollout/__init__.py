@@ -21,8 +21,8 @@ From there until it is live
 12. `generations`  install, commit and close them  [configs, custody, losses, accounts, counters, totals]
 
 The others build on those twelve. `upkeep` moves copies unasked, and `hardware/` changes the fabric or the
-software. `stopping` and `restoring` take a cluster down and up. `status`, `forecast`, `phases` and
-`freshness` only report.
+software. `stopping` and `restoring` take a cluster down and up, through the states in `run_states`.
+`status`, `forecast`, `phases` and `freshness` only report.
 """
 
 from tasuki.rollout import custody, forecast, intent, reconciler, restoring, stopping, tenancy

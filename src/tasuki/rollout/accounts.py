@@ -14,7 +14,7 @@ from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Deployment, Generation, State, Tally, Totals
+from tasuki.rollout.state import Generation, State, Tally, Totals
 from tasuki.rollout.totals import add_to_totals, is_kept
 
 _OUTSIDE_THE_ROUTES = ("fabric_overload", "endpoint_overload", "host_unreachable", OVER_RATE, UNREAD)
@@ -43,9 +43,7 @@ def absorb(
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
-    unclosed = {number: name for number, name in tally.unclosed.items() if name in state.deployments}
-    unfinished = {n: b for n, b in tally.unfinished.items() if b != report.boot or n in report.generations}
-    admitted = {n: each for n, each in earlier.items() if n in state.generations or n in unclosed}
+    admitted = {n: each for n, each in earlier.items() if n in state.generations}
     closed = {number for number in tally.closed if number in state.generations}
     for number, progress in report.generations.items():
         if progress.phase is Phase.CLOSED:
@@ -72,8 +70,6 @@ def absorb(
         strays=report.strays,
         former_users=report.former_users,
         heard_s=now_s,
-        unclosed=unclosed,
-        unfinished={number: boot for number, boot in unfinished.items() if number in unclosed},
     )
 
 
@@ -209,55 +205,11 @@ def inside(counts: Counter[str]) -> int:
     return counts["entered"] + counts["replicated"] - (counts["delivered"] + drops - counts[SHED_EXCESS])
 
 
-def book_unclosed_routes(situation: Situation, deployment: Deployment, *, is_first_time: bool) -> None:
-    """Count what was inside the routes that a restore ended. The first time is just before the next open.
-
-    Its racks have dropped the old routes by then. So what has not come out is lost, unless later routes have
-    it in their books. A rack that is silent may have let in more, so it is done again when all are back.
-    """
-    state = situation.state
-    if not deployment.has_unclosed_routes:
-        return
-    is_final = not any(
-        _may_use_unclosed_routes(situation, rack, deployment) for rack in situation.fabric.endpoints
-    )
-    if not (is_first_time or is_final):
-        return
-    if is_final:
-        _book_unreported_entries(state, deployment.id)
-    lost = inside(packet_counts(state)[deployment.id])
-    for generation in state.generations_of(deployment.id):
-        balances = (tally.balances.get(generation.number, 0) for tally in state.tallies.values())
-        lost -= sum(balances) - generation.lost
-    if lost > 0:
-        add_to_totals(state, deployment.id, counts={"switch_failure": lost})
-        situation.record(
-            "packets_lost", f"Up to {lost} packets were lost in the restore.", deployment=deployment.id
-        )
-    situation.update_deployment(deployment, has_unclosed_routes=not is_final)
-
-
-def _book_unreported_entries(state: State, deployment: str) -> None:
-    """Count what switches got, by routes that a restore has ended, from a rack that died with that count."""
-    tallies = {node: each for node, each in state.tallies.items() if deployment in each.unclosed.values()}
-    for node, tally in tallies.items():
-        others = {number: each for number, each in tally.unclosed.items() if each != deployment}
-        for number in tally.unfinished.keys() - others.keys():
-            by_node = {name: each.admitted.get(number, {}).get(node, 0) for name, each in tallies.items()}
-            reported = by_node.pop(node)
-            add_to_totals(state, deployment, counts={"entered": max(0, sum(by_node.values()) - reported)})
-        unfinished = {number: boot for number, boot in tally.unfinished.items() if number in others}
-        state.tallies[node] = replace(tally, unclosed=others, unfinished=unfinished)
-
-
-def _may_use_unclosed_routes(situation: Situation, rack: str, deployment: Deployment) -> bool:
-    state, observed = situation.state, situation.observed
-    if situation.up(rack):
-        oldest = min(state.generations, default=state.serial)
-        return any(number < oldest for number in observed.reports[rack].generations)
-    ports = (port for each in state.releases_of(deployment) for port in each.chain.service.ports)
-    has_counts = deployment.id in state.tallies.get(rack, Tally()).counts
-    return rack not in observed.dead and (has_counts or any(port.endpoint == rack for port in ports))
+def report_count_gap(situation: Situation, deployment: str, why: str) -> None:
+    """Report that a deployment's packet counts may lack packets, and that nobody can know how many."""
+    add_to_totals(situation.state, deployment, count_gaps=1)
+    message = f"An unknown number of packets may be missing from the counts. {why}"
+    situation.record("packets_lost", message, deployment=deployment)
 
 
 # Registers

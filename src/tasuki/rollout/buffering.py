@@ -358,7 +358,7 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
     state = situation.state
     release = state.release(generation.release)
     has_waits = generation.waits or generation.silent_waits
-    if not has_waits or not release or generation is not state.current(generation.deployment):
+    if not has_waits or not release or generation is not state.last_routed(generation.deployment):
         return False
     outlook = _Outlook(situation, release, generation.routing)
     for group in groups:

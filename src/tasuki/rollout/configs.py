@@ -33,7 +33,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
                     known[name] = _share(fabric, state, release, generation, name)
                 shares[name].append(_with_saved_cells(state, generation, name, known[name]))
     configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
-    starting = [each.id for each in state.deployments.values() if state.lacks_routes(each)]
+    starting = [each.id for each in state.deployments.values() if each.lacks_routes]
     for name, routes in shares.items():
         node = state.node(name)
         deployments = [share.deployment for share in routes] + invited_by[name]
@@ -124,7 +124,7 @@ def _starting_ports(state: State) -> set[tuple[str, int]]:
     """Return the endpoint and the VNI of each port that may be announced although it has no routes."""
     ports: set[tuple[str, int]] = set()
     for deployment in state.deployments.values():
-        is_to_start = deployment.is_starting and deployment.target is not None
+        is_to_start = deployment.is_interrupted and deployment.target is not None
         if is_to_start and (serving := state.release(deployment.serving)):
             ports.update((port.endpoint, port.vni) for port in serving.chain.service.host_ports)
     return ports

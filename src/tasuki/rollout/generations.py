@@ -6,12 +6,16 @@ they send nothing into it before they have got it from a switch. See docs/forwar
 """
 
 from collections.abc import Collection
+from dataclasses import replace
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
+from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout import accounts, counters, custody, losses
 from tasuki.rollout.phases import note_moments
-from tasuki.rollout.routes import is_a_repair, would_abandon_packets
+from tasuki.rollout.room import charge_for
+from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
+from tasuki.rollout.run_states import RunCause, RunState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State, Tally
 from tasuki.rollout.totals import owner_of
@@ -29,6 +33,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
             del state.generations[pending.number]
         elif _is_ready(situation, pending) and pending.number not in situation.observed.lagging:
             _commit(situation, deployment, pending)
+            if deployment.run_state is RunState.CLOSING:
+                end_routes(situation, deployment)
     committed = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.PENDING]
     if not committed:
         return
@@ -38,10 +44,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
         counters.begin_epoch(situation, deployment.id, release.build.counter_epoch)
     if release and release.version != deployment.live_version and _has_all_traffic(situation, current, older):
         _mark_live(situation, deployment, release.version)
-    if release and deployment.is_starting and _has_reached_its_racks(situation, current):
-        situation.update_deployment(deployment, is_starting=False, load_at_stop={})
-    if release:
-        accounts.book_unclosed_routes(situation, deployment, is_first_time=False)
+    if release and deployment.run_state is RunState.OPENING and _has_reached_its_racks(situation, current):
+        situation.change_run_state(deployment, RunCause.OPEN)
     losses.count_losses(situation, current)
     for old in older:
         _retire(situation, old)
@@ -77,9 +81,7 @@ def _is_ready(situation: Situation, pending: Generation) -> bool:
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
     if pending.release is not None:
-        accounts.book_unclosed_routes(
-            situation, deployment, is_first_time=not situation.state.current(deployment.id)
-        )
+        situation.change_run_state(deployment, RunCause.ROUTED)
     custody.pass_on(
         situation, situation.state.current(deployment.id), pending, situation.state.release(pending.release)
     )
@@ -96,6 +98,36 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     if release and (stranded := pending.routing.stranded):
         message = f"{len(stranded)} pairs of ports have no path. {stranded[0].message}"
         situation.record("stranded", message, deployment=deployment.id, version=release.version)
+
+
+def end_routes(situation: Situation, deployment: Deployment) -> None:
+    """Commit an empty generation, so that the present one lets no more packets in, and closes in order.
+
+    The holders of the registers become the empty generation's keepers.
+    """
+    state, current = situation.state, situation.state.current(deployment.id)
+    if current and current.release is not None:
+        empty = empty_successor(situation, current)
+        state.generations[empty.number] = empty
+        custody.pass_on(situation, current, empty, state.release(current.release))
+
+
+def empty_successor(situation: Situation, current: Generation) -> Generation:
+    """Return a committed generation with no routes, which keeps the room that the current one has on links.
+
+    A way round a dead or drained switch may be the only one at the start too. Borrowed room is not kept.
+    """
+    state, load = situation.state, current.routing.load
+    keep_room_of_detour(state, current, is_stopping=True)
+    if release := state.release(current.release):
+        reserved, running = charge_for(release).load, {} if current.borrows_from else load
+        load = {link: mbps for link, mbps in running.items() if mbps > reserved.get(link, 0) + TOLERANCE_MBPS}
+    return replace(empty_generation(situation, current.deployment), routing=replace(NO_ROUTES, load=load))
+
+
+def empty_generation(situation: Situation, deployment: str) -> Generation:
+    number, now_s = situation.state.next_serial(), situation.now_s
+    return Generation(number, deployment, None, NO_ROUTES, {}, (), frozenset(), now_s, Stage.COMMITTED)
 
 
 def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collection[str] = ()) -> None:
@@ -266,6 +298,8 @@ def _mark_live(situation: Situation, deployment: Deployment, number: int) -> Non
 
 def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
+    if old.release is None and old.unheard:
+        return  # It stands for routes that a restore has ended: see `restoring.py`.
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
         accounts.book_unheard_standbys(situation, old)
         unseen = losses.unseen_entries(situation, old)

@@ -119,7 +119,7 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
         for serial in (other.target, other.serving if other.paused else None):
             if other.id != deployment and (vni := shared_with(serial)) is not None:
                 raise InputError(f"VNI {vni} of port {ports[vni]} is in use by another deployment.")
-    running = [(each.id, each.serving) for each in filter(state.lacks_routes, state.deployments.values())]
+    running = [(each.id, each.serving) for each in state.deployments.values() if each.lacks_routes]
     for generation in state.generations.values():
         if generation.stage is not Stage.CLOSED:
             running.append((generation.deployment, generation.release))
@@ -468,7 +468,7 @@ def _withdraw_leave(before: State, situation: Situation) -> None:
     state = situation.state
     stranded = [reason.message for each in state.generations.values() for reason in each.routing.stranded]
     for deployment in state.deployments.values():
-        if deployment.is_starting:  # Nothing shows yet which of its flows would have no path.
+        if deployment.is_interrupted:  # Nothing shows yet which of its flows would have no path.
             stranded.append(f"{deployment.name} has yet to start again, and may need it.")
     withdrawn = (_on_leave(before) - _on_leave(state)) & state.requested()
     for switch in sorted(withdrawn) if stranded else ():

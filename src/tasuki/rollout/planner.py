@@ -20,6 +20,7 @@ from tasuki.rollout import (
     generations,
     links,
     losses,
+    restoring,
     routes,
     stopping,
     switches,
@@ -29,6 +30,7 @@ from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
+from tasuki.rollout.run_states import RunState
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Stage, State, link_ends
@@ -37,8 +39,8 @@ from tasuki.rollout.walkthrough import unfinished
 
 def step(given: Situation) -> Procedure[State]:
     """Decide the next state. It must be stored before any node hears of it."""
-    if given.state.is_stopped:
-        return stopping.resume(given) if stopping.has_restarted(given) else given.state
+    if stopping.has_restarted(given):
+        return stopping.resume(given)
     situation = given.draft()
     clock.restart_future_timers(situation)
     _take_in_reports(situation, before=given.state)
@@ -46,6 +48,8 @@ def step(given: Situation) -> Procedure[State]:
     for deployment in situation.in_focus():
         with situation.containing_faults(deployment.id):
             generations.advance(situation, deployment)
+            stopping.advance(situation, deployment)
+            restoring.count_lost_packets(situation, deployment, before=given.state)
     # A repair may need a switch that is empty, and cannot recall one that is being loaded or is granted.
     has_failures = bool(situation.observed.down or situation.observed.troubled)
     switches.advance(situation, may_take=not has_failures)
@@ -57,7 +61,10 @@ def step(given: Situation) -> Procedure[State]:
     yield from routes.renew(situation, repairs)
     if has_failures:
         switches.advance(situation)
-    buffering.sweep(situation)
+    if not stopping.awaits_silent_nodes(situation):
+        buffering.sweep(situation)
+    if situation.state.stop:  # Repairs let its last packets out. All other work waits for the start.
+        return situation.state
     gives_way = _gives_way(situation, has_laid_repairs=bool(repairs))
     if not (has_news or gives_way or restarts.awaiting_a_rack(situation)):
         # What has become possible during one slow step is not kept waiting for the claims of the next.
@@ -83,7 +90,7 @@ def changing(situation: Situation) -> frozenset[str]:
     for deployment in state.deployments.values():
         generations = state.generations.by_deployment.get(deployment.id, ())
         is_live = deployment.serving == deployment.target and deployment.live_version == deployment.version
-        is_live &= not deployment.is_starting and not any(each.keepers for each in generations)
+        is_live &= deployment.run_state is RunState.RUNNING and not any(each.keepers for each in generations)
         if not is_live or len(generations) != 1 or generations[0].missing or generations[0].routing.stranded:
             found.add(deployment.id)
     return frozenset(found)
@@ -172,7 +179,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
 
 def _is_awaited(state: State, name: str) -> bool:
     deployment = state.deployments[name]
-    return deployment.serving != deployment.target or deployment.is_starting
+    return deployment.serving != deployment.target or deployment.is_interrupted
 
 
 def _first_versions_that_wait(situation: Situation) -> set[str]:

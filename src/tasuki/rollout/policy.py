@@ -75,7 +75,7 @@ class Policy:
     wait_for_a_spare_s: float = 30.0
     """It waits this long for one whose switch cannot be drained, since a failure may be all that hinders."""
     stop_waits_s: float = 5.0
-    """A planned stop waits this long, with no progress, for traffic to come to rest or for a holder."""
+    """A planned stop waits this long for a node that does not answer. For packets it has no limit."""
     strays_reported_within_s: float = 1.0
     """A rack tells within this time of the packets that it keeps for a port that has yet to open."""
     fewest_in_a_crowd: int = 8

@@ -251,8 +251,8 @@ def _at_stake(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
 def _damaged(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
     """Yield the releases whose routes are missing, strand flows or overload links: a drain seems no worse."""
     state = situation.state
-    for deployment in filter(state.lacks_routes, state.deployments.values()):
-        if serving := state.release(deployment.serving):
+    for deployment in state.deployments.values():
+        if deployment.lacks_routes and (serving := state.release(deployment.serving)):
             yield deployment, serving
     for name, newest in state.newest_generations().items():
         if harm(NO_ROUTES, newest.routing) and (release := state.release(newest.release)):

@@ -2,6 +2,10 @@
 
 A backup says what was acknowledged. What it says of the nodes and the fabric is out of date, so that part
 is dropped, and every deployment is loaded afresh.
+
+Packet counts go on from those of the store that is replaced. A closed, empty generation stands for the routes
+that ran, until each of their racks has given its final counts. What had entered those routes and not come out
+is counted as lost. Where that takes a count which nobody has, the gap is reported as unknown.
 """
 
 from collections.abc import Iterable, Iterator
@@ -11,15 +15,27 @@ from tasuki.fabric import Fabric, Reason
 from tasuki.p4 import is_added
 from tasuki.place import Network, gate
 from tasuki.rollout import accounts, counters
+from tasuki.rollout.generations import empty_generation, empty_successor
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import occupancy
-from tasuki.rollout.routes import keep_room_of_detour
-from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Deployment, Event, Generations, Node, Nodes, Release, State, Tally, Totals
-from tasuki.rollout.stopping import without_routes
+from tasuki.rollout.run_states import RunCause, RunState
+from tasuki.rollout.situation import Observed, Situation, in_words
+from tasuki.rollout.state import (
+    Deployment,
+    Event,
+    Generation,
+    Generations,
+    Node,
+    Nodes,
+    Release,
+    Stage,
+    State,
+    Tally,
+    Totals,
+)
 from tasuki.rollout.totals import add_to_totals, is_kept
 
 
@@ -42,28 +58,25 @@ def restored(
     for generation in state.generations.values():
         if generation.lost:
             add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
+    situation = Situation(Network(fabric), state, Observed(), now_s)
     if latest:
         _keep_losses(state, latest, now_s)
     if latest and latest.serial < saved.serial:
         latest = None  # It is an old copy. Serials never fall, even in a restore.
-    _book_unsaved_registers(state, latest if is_its_past else None, fabric, now_s)
-    for current in filter(None, map(saved.current, saved.deployments)):
-        keep_room_of_detour(state, current, is_stopping=True)
+    _book_unsaved_registers(situation, latest if is_its_past else None)
     for deployment in saved.deployments.values():
-        state.deployments[deployment.id] = without_routes(state, deployment)
+        _take_back(situation, deployment, latest)
     forget_lost_detours(state, fabric)
-    state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
+    state.nodes, state.hold_downs, state.stops = Nodes(), {}, {}
     for node in saved.tallies.keys() - fabric.neighbours.keys():
         accounts.retire_node(state, node, now_s)
     if latest:
-        _keep_packet_counts(state, latest, fabric, now_s)
+        _keep_packet_counts(state, latest, now_s)
         _raise_packet_counts(state, saved)
     for name, counts in accounts.packet_counts(state).items():
-        is_from_the_backup = name in state.deployments and not state.deployments[name].has_unclosed_routes
+        is_from_the_backup = name in state.deployments and not (latest and name in latest.deployments)
         if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
-            add_to_totals(
-                state, name, counts={"entered": surplus}
-            )  # Its racks reported at different moments.
+            add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
     _fit_maintenance(state, saved, fabric)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
@@ -71,6 +84,75 @@ def restored(
     state.topologies, state.machines = {}, {}
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
+
+
+def _take_back(situation: Situation, deployment: Deployment, latest: State | None) -> None:
+    """Have a deployment start again. `latest` is the state that is replaced, if that is the same store's."""
+    state, saved_current = situation.state, situation.state.current(deployment.id)
+    for generation in state.generations_of(deployment.id):
+        del state.generations[generation.number]
+    replaced = latest.deployments.get(deployment.id) if latest else None
+    if latest is None or replaced is None:
+        accounts.report_count_gap(situation, deployment.id, "No store has what was counted after the backup.")
+        add_to_totals(state, deployment.id, counter_losses=1)
+    elif replaced.run_state is not RunState.STOPPED and (racks := _racks(situation, latest, replaced)):
+        ended = replace(empty_generation(situation, deployment.id), stage=Stage.CLOSED, unheard=racks)
+        state.generations[ended.number] = ended
+    if saved_current:
+        empty = empty_successor(situation, saved_current)
+        state.generations[empty.number] = empty
+    situation.change_run_state(deployment, RunCause.RESTORE)
+    situation.update_deployment(deployment, stuck=())
+
+
+def _racks(situation: Situation, state: State, deployment: Deployment) -> frozenset[str]:
+    """Return the racks at which a deployment's packets may enter or leave."""
+    racks = {node for each in state.generations_of(deployment.id) for node in each.routing.entries}
+    racks.update(*(each.unheard for each in state.generations_of(deployment.id)))
+    return frozenset(racks & situation.fabric.endpoints.keys())
+
+
+def count_lost_packets(situation: Situation, deployment: Deployment, *, before: State) -> None:
+    """Count what was inside the routes that a restore has ended, as their racks give their final counts.
+
+    `before` is the state that had not yet taken in this step's reports.
+    """
+    for ended in situation.state.generations_of(deployment.id):
+        if ended.release is not None or not ended.unheard:
+            continue
+        gone = {rack for rack in ended.unheard if _has_lost_its_counts(situation, rack, before)}
+        final = {rack for rack in ended.unheard if _has_dropped_routes_before(situation, rack, ended)}
+        if not (gone or final):
+            continue
+        ended = situation.update_generation(ended, unheard=ended.unheard - gone - final)
+        if gone:
+            why = f"The last counts of {in_words(gone)} were lost in a restore."
+            accounts.report_count_gap(situation, deployment.id, why)
+        if not any(map(situation.up, ended.unheard)):
+            _book_unexplained_packets(situation, deployment.id)
+
+
+def _has_lost_its_counts(situation: Situation, rack: str, before: State) -> bool:
+    if rack in situation.observed.dead or rack not in situation.fabric.endpoints:
+        return True
+    return rack in before.tallies and before.tallies[rack].boot != situation.state.tallies[rack].boot
+
+
+def _has_dropped_routes_before(situation: Situation, rack: str, ended: Generation) -> bool:
+    return situation.up(rack) and all(n > ended.number for n in situation.observed.reports[rack].generations)
+
+
+def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
+    """Count as lost what has entered and not come out, unless later routes have it in their books."""
+    state = situation.state
+    lost = accounts.inside(accounts.packet_counts(state)[deployment])
+    for generation in state.generations_of(deployment):
+        balances = (tally.balances.get(generation.number, 0) for tally in state.tallies.values())
+        lost -= sum(balances) - generation.lost
+    if lost > 0:
+        add_to_totals(state, deployment, counts={"switch_failure": lost})
+        message = f"Up to {lost} packets were lost in the restore."
+        situation.record("packets_lost", message, deployment=deployment)
 
 
 def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
@@ -81,7 +163,7 @@ def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
     state.maintenance.pop(RETIREMENT, None)
     for switch in state.requested():
         if saved.node(switch).admin_state is AdminState.DRAINED:  # Its operator may have unplugged it.
-            state.nodes[switch] = Node(admin_state=AdminState.DRAINED)
+            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
 
 
 def _keep_losses(state: State, latest: State, now_s: float) -> None:
@@ -90,19 +172,20 @@ def _keep_losses(state: State, latest: State, now_s: float) -> None:
         ours, theirs = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
         in_backup, is_short = dict(counters.last_known(state, name)), theirs.counters != ours.counters
         for (switch, segment), arrays in counters.last_known(latest, name):
-            may_forget = latest.is_stopped or latest.tallies[switch].silent_since_s is not None
+            may_forget = latest.stop is not None or latest.tallies[switch].silent_since_s is not None
             is_short |= may_forget and any(arrays.values()) and arrays != in_backup.get((switch, segment))
         state.totals[name] = replace(
             ours,
             register_losses=max(ours.register_losses, theirs.register_losses),
             counter_losses=max(ours.counter_losses, theirs.counter_losses) + is_short,
+            count_gaps=max(ours.count_gaps, theirs.count_gaps),
         )
         if is_short:
             message = "Counts that were made after the backup may have been lost."
             state.record(Event(now_s, "counts_lost", message, deployment=name))
 
 
-def _keep_packet_counts(state: State, latest: State, fabric: Fabric, now_s: float) -> None:
+def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
     """Let packet counts go on, as the running nodes' do. Only then can they show what the restore loses."""
     for node, tally in latest.tallies.items():
         if node in state.tallies and state.tallies[node].boot != tally.boot:
@@ -115,22 +198,12 @@ def _keep_packet_counts(state: State, latest: State, fabric: Fabric, now_s: floa
                 counts[name] = in_backup
             else:
                 add_to_totals(state, name, counts=in_backup)
-        ended = {n: g.deployment for n, g in latest.generations.items() if node in g.routing.entries}
-        unclosed = {n: name for n, name in {**ended, **tally.unclosed}.items() if name in state.deployments}
-        boots = dict.fromkeys(ended.keys() - tally.closed if node in fabric.endpoints else (), tally.boot)
-        state.tallies[node] = replace(
-            state.tallies.get(node, Tally(boot=tally.boot)),
-            counts=counts,
-            admitted=tally.admitted,
-            unclosed=unclosed,
-            unfinished={n: boot for n, boot in {**boots, **tally.unfinished}.items() if n in unclosed},
-        )
+        state.tallies[node] = replace(state.tallies.get(node, Tally(boot=tally.boot)), counts=counts)
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         counts_so_far = latest.totals.get(name, Totals()).counts
         state.totals[name] = replace(state.totals.get(name, Totals()), counts=counts_so_far)
         if lost := sum(generation.lost for generation in latest.generations_of(name)):
             add_to_totals(state, name, counts={"switch_failure": lost})
-        state.deployments[name] = replace(state.deployments[name], has_unclosed_routes=True)
 
 
 def _raise_packet_counts(state: State, saved: State) -> None:
@@ -141,13 +214,13 @@ def _raise_packet_counts(state: State, saved: State) -> None:
             add_to_totals(state, name, counts=counts - present[name])
 
 
-def _book_unsaved_registers(state: State, latest: State | None, fabric: Fabric, now_s: float) -> None:
+def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
     """Book the registers whose cells were on the switches, and so are in no backup, or have changed since.
 
     One with no standby has an older copy in the store. It starts afresh all the same, like the others.
     If the store is lost, nobody knows whether the cells of a stop are the latest. They are used, and booked.
     """
-    situation = Situation(Network(fabric), state, Observed(), now_s)
+    state = situation.state
     for name, deployment in state.deployments.items():
         lost, current = _in_switches(state, name), state.current(name)
         doubtful = _registers(state, deployment) - lost
@@ -189,11 +262,11 @@ def misfits(state: State, fabric: Fabric) -> list[Reason]:
         return reasons
 
     # A version that a pause holds back may reuse its predecessor's room, so it is no neighbour of others.
-    running = state.draft()
+    running = replace(state.draft(), generations=Generations())
     for deployment in state.deployments.values():
         first = state.next_release(deployment) or state.release(deployment.target)
         alone = replace(deployment, target=first.serial if first else None, serving=None, interim=None)
-        running.deployments[deployment.id] = replace(alone, load_at_stop={})
+        running.deployments[deployment.id] = alone
     situation = Situation(Network(fabric), running, Observed(), 0.0)
     for deployment in deployments:
         others = occupancy(situation, besides=deployment.id)

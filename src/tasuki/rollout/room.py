@@ -126,10 +126,7 @@ def charges_of(state: State, lenders: Collection[int] = ()) -> dict[str, Occupan
     charges = {}
     for deployment in state.deployments.values():
         releases = [release for release in state.releases_of(deployment) if release.serial not in lenders]
-        charge = charge_for(*releases, *running[deployment.id])
-        if deployment.load_at_stop and state.lacks_routes(deployment):
-            charge = largest_charge([charge, Occupancy(load=deployment.load_at_stop)], charge.route_entries)
-        charges[deployment.id] = charge
+        charges[deployment.id] = charge_for(*releases, *running[deployment.id])
     return charges
 
 

@@ -27,6 +27,7 @@ from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.losses import is_hit
 from tasuki.rollout.room import Charges, charge_for, charges_of, lasting_entries, others_of
+from tasuki.rollout.run_states import RunState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
 
@@ -57,7 +58,10 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return None
     current = state.current(deployment.id)
     release = state.release(current.release) if current else None
-    if state.lacks_routes(deployment):
+    if deployment.run_state.is_stopping:
+        is_closing = deployment.run_state is RunState.CLOSING and deployment.target is not None
+        return Need.REPAIR if is_closing and buffering.needs_pickup(situation, deployment.id) else None
+    if deployment.lacks_routes:
         return Need.CHANGE if _can_start_again(situation, deployment) else None
     can_flip = release_to_run(situation, deployment) != deployment.serving
     if current is None or release is None:
@@ -181,6 +185,8 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
     coming = situation.state.next_release(deployment)
     if coming is None:
         return None
+    if deployment.run_state.is_stopping:
+        return deployment.serving
     is_ready = coming.serial == deployment.serving or (
         all(situation.hosts(coming))
         and _has_a_free_bank(situation.state, deployment)
@@ -382,7 +388,7 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
 def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
     """Say whether anything has changed since routes were last sought for a deployment in vain."""
     earlier = situation.memory.routes.get(deployment.id)
-    if earlier and situation.state.lacks_routes(deployment) and situation.now_s > earlier.last_s + 1:
+    if earlier and deployment.lacks_routes and situation.now_s > earlier.last_s + 1:
         return True  # What it waits for runs out with time alone.
     return earlier is None or earlier.facts != _facts(situation, deployment)
 
@@ -407,8 +413,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
 
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
-    elif situation.state.lacks_routes(deployment):
-        if reasons := _passing_flaws(situation, proposal):
+    elif deployment.lacks_routes:
+        if need is not Need.REPAIR and (reasons := _passing_flaws(situation, proposal)):
             obstacles = reasons
         else:
             install(situation.state, proposal)
@@ -450,8 +456,11 @@ def _passing_flaws(situation: Situation, proposal: Generation) -> tuple[Reason, 
     others, also wait for switches that are late, until those count as lost.
     """
     overloads = worsened_links(NO_ROUTES, proposal.routing)
-    down = situation.observed.down.keys() & situation.fabric.switches.keys()
-    is_late = not (down & proposal.missing) <= situation.switches_to_avoid()
+    down, lost_s = situation.observed.down, situation.now_s - situation.policy.rebuild_after_s
+    absent = down.keys() & situation.fabric.switches.keys() & proposal.missing
+    is_late = any(
+        down[each] > lost_s for each in absent.difference(situation.switches_in(AdminState.DRAINED))
+    )
     if overloads and (is_late or not proposal.missing.isdisjoint(_being_loaded(situation))):
         return overloads
     return proposal.routing.stranded if _awaits_own_switches(situation, proposal) else ()

@@ -19,6 +19,7 @@ from tasuki.place import Network, Outage, Routing
 from tasuki.rollout.indexed import Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.run_states import RunCause, next_run_state
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
 
 _KEPT_SENDERS = 1 << 16
@@ -593,8 +594,16 @@ class Situation:
         # Naming the admin state here makes it an error to pass another.
         self.state.nodes[name] = replace(node, admin_state=node.admin_state, **changes)
 
+    def change_run_state(self, deployment: Deployment, cause: RunCause) -> Deployment:
+        """Change a deployment's run state, and return the deployment. Nothing else may change that."""
+        known = self.state.deployments[deployment.id]
+        if (run_state := next_run_state(known.run_state, cause)) is not known.run_state:
+            self.state.deployments[deployment.id] = replace(known, run_state=run_state)
+        return self.state.deployments[deployment.id]
+
     def update_deployment(self, deployment: Deployment, **changes: Any) -> None:
-        self.state.deployments[deployment.id] = replace(self.state.deployments[deployment.id], **changes)
+        known = self.state.deployments[deployment.id]
+        self.state.deployments[deployment.id] = replace(known, run_state=known.run_state, **changes)
 
     def update_generation(self, generation: Generation, **changes: Any) -> Generation:
         updated = replace(self.state.generations[generation.number], **changes)

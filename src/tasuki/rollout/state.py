@@ -13,6 +13,7 @@ from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
+from tasuki.rollout.run_states import RunState
 from tasuki.split.result import COMPILER_VERSION
 
 KEPT_EVENTS = 4096
@@ -209,9 +210,7 @@ class Deployment:
     target is paused or stalled, the serving version may have to move, and `interim` is where it moves to.
     That goes before the target.
 
-    A planned stop or a restore takes its routes away, and leaves `serving` as it is. So that release keeps
-    its room and its VNIs, and a pause holds it. The deployment `is_starting` until its racks have routes.
-    Until it has any, it also keeps the `load_at_stop`, which its last routes had beyond what is reserved.
+    A planned stop or a restore takes its routes away, and leaves `serving` as it is: see `run_states.py`.
 
     `id` differs between two deployments that had the same name. `stuck` says why `stuck_release`, which
     ought to move to other switches, could not.
@@ -228,12 +227,19 @@ class Deployment:
     stuck: tuple[Reason, ...] = ()
     stuck_release: int | None = None
     interim: int | None = None
-    is_starting: bool = False
-    load_at_stop: Load = field(default_factory=dict)
-    has_unclosed_routes: bool = False
-    """A restore has ended its routes without closing them, and their loss is yet to be counted in full."""
+    run_state: RunState = RunState.RUNNING
     counter_epoch: int = 0
     """That of the version that serves. The counts of earlier epochs are dropped."""
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether it has served, and is not yet back from a stop or a restore."""
+        return self.serving is not None and self.run_state is not RunState.RUNNING
+
+    @property
+    def lacks_routes(self) -> bool:
+        """Whether a stop or a restore has taken the routes of a release that is to serve again."""
+        return self.is_interrupted and self.target is not None and not self.run_state.has_routes
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)
@@ -274,7 +280,9 @@ class ReplicaSet:
 
 @dataclass(frozen=True, eq=False)
 class Generation:
-    """One release on one set of routes. With no release it has no routes, and ends a deployment.
+    """One release on one set of routes. With no release it has no routes, and ends a deployment's traffic.
+
+    After a stop or a restore, the `load` of such an empty generation keeps room on links for the start.
 
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
     links in `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and
@@ -319,8 +327,8 @@ class Node:
 
     `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
     under maintenance for the time being, although a request names it, and those are the reasons.
-    `stopped` is set on every node while the cluster is stopped. `sweeps` has the number of the last sweep of
-    each deployment that has packets buffered there. Its machine has been told to end `ended_boot`.
+    `sweeps` has the number of the last sweep of each deployment that has packets buffered there. Its machine
+    has been told to end `ended_boot`.
     """
 
     boot: str = ""
@@ -329,7 +337,6 @@ class Node:
     blocked: tuple[Reason, ...] = ()
     blocked_s: float = 0.0
     recalled: tuple[Reason, ...] = ()
-    stopped: bool = False
     sweeps: Mapping[str, int] = field(default_factory=dict)
     ended_boot: str | None = None
     probes: frozenset[str] = frozenset()
@@ -341,9 +348,7 @@ class Node:
 
     @property
     def is_usual(self) -> bool:
-        return self.admin_state is AdminState.IN_SERVICE and not (
-            self.blocked or self.recalled or self.stopped
-        )
+        return self.admin_state is AdminState.IN_SERVICE and not (self.blocked or self.recalled)
 
     @cached_property
     def segments(self) -> frozenset[str]:
@@ -359,6 +364,14 @@ class Maintenance:
     links: tuple[tuple[str, str], ...] = ()
     claimed_before: tuple[str, ...] = ()
     """Those of its switches that had been claimed with no leave to drop when it was given that leave."""
+
+
+@dataclass(frozen=True, slots=True)
+class PlannedStop:
+    """The operator's wish that the cluster carry no traffic. `boots` are the nodes' when that was asked."""
+
+    asked_s: float
+    boots: Mapping[str, str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -404,10 +417,6 @@ class Tally:
     """When a report of it was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
-    unclosed: Mapping[int, str] = field(default_factory=dict)
-    """The generations that a restore has ended here, each with its deployment, until their loss is known."""
-    unfinished: Mapping[int, str] = field(default_factory=dict)
-    """Those of them by which a rack may have let in more than it has reported, each with its boot then."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -429,6 +438,8 @@ class Totals:
     counters: Mapping[str, Cells] = field(default_factory=dict)
     register_losses: int = 0
     counter_losses: int = 0
+    count_gaps: int = 0
+    """How often its packet counts may have missed packets, of which nobody knows how many."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -491,10 +502,6 @@ class Nodes(IndexedTable[str, Node]):
         return {name: node for name, node in unusual if node.admin_state is not AdminState.IN_SERVICE}
 
     @cached_property
-    def are_stopped(self) -> bool:
-        return any(node.stopped for node in self._unusual.values())
-
-    @cached_property
     def with_segments(self) -> frozenset[str]:
         return frozenset(name for name, node in self.items() if node.pipeline.segments)
 
@@ -554,6 +561,7 @@ class State:
     resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)
     machines: dict[str, Machine] = field(default_factory=dict)
+    stops: dict[str, PlannedStop] = field(default_factory=dict)
 
     @property
     def topology(self) -> Topology | None:
@@ -564,8 +572,12 @@ class State:
         self.topologies["fabric"] = topology
 
     @property
-    def is_stopped(self) -> bool:
-        return self.nodes.are_stopped
+    def stop(self) -> PlannedStop | None:
+        """The only record of its table, from a stop until the start."""
+        return self.stops.get("cluster")
+
+    def set_stop(self, stop: PlannedStop) -> None:
+        self.stops["cluster"] = stop
 
     def draft(self) -> "State":
         return replace(self, **{name: getattr(self, name).copy() for name in TABLES})
@@ -618,13 +630,6 @@ class State:
         serving = self.release(deployment.serving)
         return serving is None or serving.version != self.target(deployment).version
 
-    def lacks_routes(self, deployment: Deployment) -> bool:
-        """Say whether a stop or a restore has taken the routes of the release that serves."""
-        if not deployment.is_starting or deployment.target is None:
-            return False
-        current = self.current(deployment.id)
-        return current is None or current.release is None
-
     def next_release(self, deployment: Deployment) -> Release | None:
         """Return the release that is to serve next, or to go on serving."""
         held = self.is_held(deployment)
@@ -652,6 +657,13 @@ class State:
         """Return the generation that was committed last, and that packets which enter now get."""
         for generation in reversed(self.generations.by_deployment.get(deployment, ())):
             if generation.stage is not Stage.PENDING:
+                return generation
+        return None
+
+    def last_routed(self, deployment: str) -> Generation | None:
+        """Return the last committed generation that has routes. It is the current one, except in a stop."""
+        for generation in reversed(self.generations.by_deployment.get(deployment, ())):
+            if generation.stage is not Stage.PENDING and generation.release is not None:
                 return generation
         return None
 
@@ -691,6 +703,7 @@ OUTLINED_TABLES = (
     "steps",
     "resting",
     "topologies",
+    "stops",
 )
 _NEVER_SEEN = Node()
 

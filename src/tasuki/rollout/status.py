@@ -8,6 +8,7 @@ from tasuki.fabric import Reason
 from tasuki.rollout.generations import kept_open_unheard
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.run_states import RunState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Maintenance, Node, Release
 from tasuki.rollout.switches import held_by_failing_writes, may_carry_unheard
@@ -86,7 +87,7 @@ def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:
     """Count the serving copies that a failure has taken. One that is away by plan is not lost."""
-    if situation.state.lacks_routes(deployment):
+    if deployment.lacks_routes:
         return 0
     serving, lost = situation.state.release(deployment.serving), 0
     isolated = situation.isolated_switches()
@@ -105,7 +106,11 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
     target = situation.state.release(deployment.target)
     if target is None:
         return "its routes to close"
-    if situation.state.is_stopped:
+    if deployment.run_state is RunState.CLOSING:
+        return "its last packets to arrive, in a planned stop"
+    if deployment.run_state is RunState.SAVING:
+        return "its registers and counts to be saved, in a planned stop"
+    if situation.state.stop:
         return "the cluster to start again"
     if situation.state.is_held(deployment):
         return "someone to resume it" if deployment.paused else "the version that serves to move"
@@ -113,7 +118,7 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
         return lacking
     if situation.state.pending(deployment.id):
         return "its routes to be installed"
-    if deployment.is_starting:
+    if deployment.is_interrupted:
         return "its routes to be installed again"
     if deployment.serving != deployment.target:
         closing = len(situation.state.generations_of(deployment.id)) > 1

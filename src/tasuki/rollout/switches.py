@@ -323,7 +323,9 @@ def _recall_before_first_routes(situation: Situation) -> None:
     Those stay in service until their copies have moved, and once routes cross them they may never be free.
     """
     state = situation.state
-    for deployment in filter(state.lacks_routes, state.deployments.values()) if state.maintenance else ():
+    for deployment in [
+        each for each in state.deployments.values() if state.maintenance and each.lacks_routes
+    ]:
         staying = set(filter(situation.in_service, state.under_maintenance() - state.may_drop()))
         for switch, segment in wanted_by(state.release(deployment.serving), state.next_release(deployment)):
             is_lacking = switch in staying and segment.id not in situation.loaded(switch)
@@ -474,7 +476,7 @@ def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[
     neighbours = {node for switch in switches for node in situation.fabric.neighbours[switch]}
     for deployment in state.deployments.values():
         serving = state.release(deployment.serving)
-        if serving is None or state.lacks_routes(deployment):
+        if serving is None or deployment.lacks_routes:
             continue
         has_a_port_there = any(port.endpoint in neighbours for port in serving.chain.service.ports)
         if serving.switches.isdisjoint(switches) and not has_a_port_there:

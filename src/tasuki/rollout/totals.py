@@ -31,6 +31,7 @@ def add_to_totals(
     counters: Mapping[str, Cells] | None = None,
     register_losses: int = 0,
     counter_losses: int = 0,
+    count_gaps: int = 0,
 ) -> None:
     if not is_kept(state, deployment):
         return
@@ -40,7 +41,11 @@ def add_to_totals(
         arrays[name] = add_cells([arrays.get(name, {}), cells])
     summed = Counter(totals.counts) + Counter(counts)
     state.totals[deployment] = Totals(
-        dict(summed), arrays, totals.register_losses + register_losses, totals.counter_losses + counter_losses
+        dict(summed),
+        arrays,
+        totals.register_losses + register_losses,
+        totals.counter_losses + counter_losses,
+        totals.count_gaps + count_gaps,
     )
 
 

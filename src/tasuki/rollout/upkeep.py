@@ -261,7 +261,7 @@ class Upkeep:
 
     def _next_outdated(self, situation: Situation) -> tuple[Deployment, Release] | None:
         state = situation.state
-        if len(self._improving) >= self._most_searches or state.is_stopped:
+        if len(self._improving) >= self._most_searches:
             return None
         for deployment in state.deployments.values():
             target = state.release(deployment.target)

@@ -500,7 +500,7 @@ class Walkthrough:
     def _hosts_at_rest(self, deployment: str, release: Release) -> _Hosts:
         """A stuck deployment gets no more copies, unless it is yet to start again on those that it had."""
         known = self._state.deployments[deployment]
-        is_stuck = known.stuck and not self._state.lacks_routes(known)
+        is_stuck = known.stuck and not known.lacks_routes
         return self._hosts(release, self._held(release) if is_stuck else None)
 
     def _is_as_placed(self, release: Release, hosts: _Hosts) -> bool:

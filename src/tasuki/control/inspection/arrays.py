@@ -373,9 +373,9 @@ async def _serving(leader: Leader, deployment: Deployment) -> list[Register]:
         state, current = situation.state, situation.state.current(deployment.id)
         if current and (release := state.release(current.release)):
             return [register for segment in release.chain.segments for register in segment.registers]
-        if not state.deployments.get(deployment.id, deployment).is_starting:
+        if not state.deployments.get(deployment.id, deployment).is_interrupted:
             return []
-        if state.is_stopped and not stopping.has_restarted(situation):
+        if state.stop and not stopping.has_restarted(situation):
             raise ConflictError("The cluster is stopped. Registers can be read once it has started again.")
         await asyncio.sleep(_RETRY_AFTER_S)
     raise UnavailableError(f"The registers of {deployment.name} can be read once it has started again.")

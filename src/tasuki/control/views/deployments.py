@@ -72,7 +72,7 @@ def deployment(
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
     packets = counts.get(shown.id, Counter())
-    is_serving = shown.serving is not None and not shown.is_starting
+    is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
     mtu_bytes = situation.fabric.mtu_bytes

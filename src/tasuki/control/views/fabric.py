@@ -42,7 +42,7 @@ def fabric_status(situation: Situation) -> api.FabricStatus:
 def link_loads(situation: Situation) -> tuple[api.LinkLoad, ...]:
     reserved: dict[tuple[str, str], float] = defaultdict(float)
     for deployment in situation.state.deployments:
-        if current := situation.state.current(deployment):
+        if (current := situation.state.current(deployment)) and current.release is not None:
             for link, mbps in current.routing.load.items():
                 reserved[link] += mbps
     capacity_mbps = situation.fabric.capacity_mbps

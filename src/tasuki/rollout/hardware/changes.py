@@ -12,7 +12,7 @@ A reconciler has one fabric for all its life. Whatever changes the planner's fab
 topology's `revision`, which ends the leader's term. The next term begins on the new fabric.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any
@@ -61,16 +61,16 @@ def _update(situation: Situation, *, revise: bool = False, **changes: Any) -> No
 def forget_lost_detours(state: State, fabric: Fabric) -> None:
     """Give up the ways round drained switches that the next fabric has no links for. Others are found."""
     given_up = fabric.drained_links | fabric.slowed_links
+
+    def has_lost_one(links: Iterable[tuple[str, str]]) -> bool:
+        return any(link not in fabric.capacity_mbps or frozenset(link) in given_up for link in links)
+
     for release in list(state.releases.values()):
-        links = set(release.detour_load).union(*(pairwise(route.path) for route in release.detour_routes))
-        if any(link not in fabric.capacity_mbps or frozenset(link) in given_up for link in links):
+        if has_lost_one(set(release.detour_load).union(*(pairwise(r.path) for r in release.detour_routes))):
             state.releases[release.serial] = replace(release, detour_load={}, detour_routes=())
-    for deployment in list(state.deployments.values()):
-        if any(
-            link not in fabric.capacity_mbps or frozenset(link) in given_up
-            for link in deployment.load_at_stop
-        ):
-            state.deployments[deployment.id] = replace(deployment, load_at_stop={})
+    for empty in [each for each in state.generations.values() if each.release is None]:
+        if has_lost_one(empty.routing.load):
+            state.generations[empty.number] = replace(empty, routing=replace(empty.routing, load={}))
 
 
 # Asking for one
@@ -89,7 +89,7 @@ def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Hom
         raise ConflictError(
             "Another change is under way. Wait for it, or apply the present fabric to undo it."
         )
-    if given.state.is_stopped:
+    if given.state.stop:
         raise ConflictError("The cluster is stopped. Start it before you change its fabric.")
     kept = present.neighbours.keys() & wanted.neighbours.keys()
     if turned := sorted(name for name in kept if (name in present.switches) != (name in wanted.switches)):

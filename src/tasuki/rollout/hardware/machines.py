@@ -169,7 +169,7 @@ def waiting_for(situation: Situation, name: str) -> str | None:
     machine = machines[name]
     if not (machine.outdated or machine.has_turn or machine.is_upgrading):
         return None
-    if situation.state.is_stopped:
+    if situation.state.stop:
         return "the cluster to start again"
     if not machine.has_turn:
         ahead = [other for other, each in machines.items() if each.has_turn]

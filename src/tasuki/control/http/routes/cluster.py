@@ -41,7 +41,7 @@ async def get_cluster(context: Context) -> api.Cluster:
         orchestrators={name: str(address) for name, address in context.directory.orchestrators.items()},
         controllers=tuple(map(api.Controller.model_validate, leader.fleet.controllers())),
         frozen=leader.frozen,
-        stopped=situation.state.is_stopped,
+        stopped=situation.state.stop is not None,
         switches={state: states[state] for state in get_args(api.SwitchState)},
         endpoints_down=tuple(name for name in fabric.endpoints if not situation.up(name)),
         failures=tuple(context.server.health.failures.values()) if context.server.health else (),
@@ -54,22 +54,21 @@ async def get_cluster(context: Context) -> api.Cluster:
 async def stop_cluster(context: Context) -> None:
     """End all traffic, and save every counter and register. Once answered, all machines may be shut down.
 
-    If something could not be saved, the answer is 412 and names it. The cluster is stopped all the same.
+    It waits for every packet that a node in reach has queued or buffered, however long that takes. If a node
+    out of reach has something that is not saved, the answer is 412 and names it. Traffic stays stopped.
     """
     if not repeats.earlier(context.state, context.keyed):
         if unsaved := await context.leader.ask(reconciler.Stop(context.caller.name)):
             raise ConflictError(f"The cluster is stopped, but this could not be saved: {'; '.join(unsaved)}.")
         await context.change_once(lambda now: now.state)
-    elif not context.state.is_stopped:
+    elif not context.state.stop:
         raise ConflictError("The cluster was stopped, but has since been started again.")
 
 
 @operator_router.post("/cluster/start", status_code=204)
 async def start_cluster(context: Context) -> None:
     """Carry traffic again after a stop. A cluster whose nodes have all restarted does so by itself."""
-    if context.state.is_stopped and not repeats.earlier(context.state, context.keyed):
-        # An earlier leader may have died halfway through the stop.
-        await context.leader.ask(reconciler.Stop(context.caller.name))
+    if context.state.stop and not repeats.earlier(context.state, context.keyed):
         await context.change_once(lambda now: stopping.resume(now, context.caller.name))
 
 
