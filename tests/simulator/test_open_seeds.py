@@ -7,9 +7,6 @@ from tests.simulator.paths import ReturningWorld
 from tests.simulator.promises import BrokenPromiseError
 
 
-@pytest.mark.xfail(
-    reason="No flip leaves a living holder's cells behind.", raises=BrokenPromiseError, strict=True
-)
 @pytest.mark.parametrize("seed", [4200402, 4200636])
 def test_a_version_goes_live_although_a_registers_only_holder_is_cut_off_for_good(seed):
     LastingWorld.of(seed).run()

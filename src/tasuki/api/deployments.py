@@ -63,7 +63,10 @@ class Acknowledgement(Document):
     discarded_writes: int = 0
     """How many writes had been made to the entries that this version's own replace."""
     warnings: tuple[Reason, ...] = ()
-    """One for each register, counter or meter that loses cells or bits with this version, or is gone."""
+    """One for each register, counter or meter that loses cells or bits with this version, or is gone.
+
+    One more, `single_failure`, names any machine, domain or switch whose failure would stop its flows.
+    """
 
 
 class Deployment(Document):

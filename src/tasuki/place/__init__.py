@@ -15,6 +15,7 @@ from tasuki.place.limits import (
 from tasuki.place.making_room import NoRoom, RoomMade, make_room
 from tasuki.place.model import (
     GENERATIONS,
+    SINGLE_FAILURE,
     TOLERANCE_MBPS,
     Chain,
     ChainSegment,
@@ -31,6 +32,7 @@ from tasuki.place.model import (
     Witness,
     each_copy,
     most_route_entries,
+    single_failures,
 )
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import place, thorough_ms
@@ -40,6 +42,7 @@ from tasuki.place.routes.reasons import pairs_without_an_endpoint
 __all__ = [
     "FAR",
     "GENERATIONS",
+    "SINGLE_FAILURE",
     "TOLERANCE_MBPS",
     "Attempt",
     "Bookings",
@@ -74,6 +77,7 @@ __all__ = [
     "refusal_of",
     "roomier_limits",
     "route",
+    "single_failures",
     "spread",
     "thorough_ms",
 ]

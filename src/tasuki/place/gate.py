@@ -7,8 +7,10 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from tasuki.fabric import (
+    Endpoint,
     Fabric,
     Reason,
+    RiskGroup,
     StageUse,
     SwitchModel,
     layout_faults,
@@ -26,6 +28,7 @@ from tasuki.place.model import (
     Route,
     each_copy,
     most_route_entries,
+    single_failures,
 )
 
 _Link = tuple[str, str]
@@ -41,13 +44,23 @@ class _Held(NamedTuple):
 
 
 def gate(
-    fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, *, serving: Placed | None = None
+    fabric: Fabric,
+    chain: Chain,
+    placement: Placement,
+    occupancy: Occupancy,
+    *,
+    serving: Placed | None = None,
+    is_stored: bool = False,
 ) -> tuple[Reason, ...]:
-    """Lists every reason not to accept the placement beside `occupancy`, as the successor of `serving`."""
+    """Lists every reason not to accept the placement beside `occupancy`, as the successor of `serving`.
+
+    One that `is_stored` may have been made for other machines and domains, so its warnings are not checked.
+    """
     if malformed := tuple(_shape_faults(fabric, chain, placement, serving)):
         return malformed
     return (
         *_arbiter_faults(fabric, chain, placement),
+        *(() if is_stored else unreported_failures(fabric, chain, placement)),
         *_budget_faults(fabric, chain),
         *_stage_faults(fabric, chain, placement, occupancy, serving),
         *transition_faults(chain, placement, serving),
@@ -118,6 +131,33 @@ def _arbiter_faults(fabric: Fabric, chain: Chain, placement: Placement) -> Itera
         if not is_sound:
             message = f"The holders of segment {index} have no route by way of an arbiter."
             yield Reason("no_path", message, subjects=holders)
+
+
+def unreported_failures(fabric: Fabric, chain: Chain, placement: Placement) -> Iterator[Reason]:
+    """Checks that a warning names each machine and domain with all of a segment's copies, or of its voters.
+
+    A failure that takes a rack, or all its switches, from every route is excused.
+    """
+    if chain.service.copies == 1:
+        return
+    needed = [[{copy.switch} for copy in copies] for copies in placement.copies]
+    for writes, witness in zip(placement.side_paths.writes, placement.side_paths.witnesses, strict=False):
+        needed += [[set(path) for path in (writes, *witness.halves)]] if witness else []
+    racks = {port.port: fabric.endpoints[port.endpoint] for port in chain.service.ports}
+    pairs = {(racks[route.from_port], racks[route.to_port]) for route in placement.routes}
+    reported = single_failures(placement.warnings)
+    for group in fabric.risk_groups_of(sorted(placement.hosts())):
+        is_fatal = any(all(group.nodes & nodes for nodes in alternatives) for alternatives in needed)
+        if is_fatal and group.kind != "switch" and group.label not in reported:
+            lost = {rack for rack in racks.values() if _is_lost_with(group, rack, fabric)}
+            if any(lost.isdisjoint(pair) for pair in pairs):
+                message = f"It could not outlast the failure of {group.label}, and no warning says so."
+                yield Reason("copies", message, subjects=(group.label,))
+
+
+def _is_lost_with(group: RiskGroup, rack: Endpoint, fabric: Fabric) -> bool:
+    uplinks = (each for each in rack.switches if frozenset((rack.name, each)) not in fabric.drained_links)
+    return rack.name in group.nodes or group.nodes.issuperset(uplinks)
 
 
 def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:

@@ -1,6 +1,6 @@
 """What placement is given, and what it gives back."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import TypeVar
@@ -31,8 +31,16 @@ TOLERANCE_MBPS = 1e-7
 GENERATIONS = 2
 """A switch holds the entries of the next generation of routes beside those of the present one."""
 
+SINGLE_FAILURE = "single_failure"
+"""The code of the warning whose subjects are the labels of the risk groups that would stop a deployment."""
+
 _Key = TypeVar("_Key")
 _Amount = TypeVar("_Amount", int, float)
+
+
+def single_failures(warnings: Iterable[Reason]) -> frozenset[str]:
+    """Returns the label of each failure that these warnings say would stop a deployment."""
+    return frozenset(label for each in warnings if each.code == SINGLE_FAILURE for label in each.subjects)
 
 
 def most_route_entries(fabric: Fabric, node: str) -> int:

@@ -2,7 +2,7 @@
 
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cached_property, lru_cache, partial
+from functools import cache, cached_property, lru_cache, partial
 from itertools import compress
 from statistics import median
 
@@ -52,6 +52,7 @@ class Network:
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
         self.route_entries = np.array([most_route_entries(fabric, name) for name in self.switches])
         self.census = Census(fabric.switches.values())
+        self._group_masks = cache(self.mask)
         self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: View(self, nodes, links))
 
     def vector(self, values: Mapping[str, float]) -> Vector:
@@ -64,6 +65,14 @@ class Network:
     def mask(self, names: Iterable[str]) -> Mask:
         """Marks the named switches."""
         return self.vector(dict.fromkeys(names, 1.0)) > 0
+
+    def risks_shared_with(self, switches: Iterable[str]) -> Vector:
+        """Counts, for each switch, whether it shares a machine with any of these, and whether a domain."""
+        shared = np.zeros((2, len(self.switches)), dtype=np.bool_)
+        for group in self.fabric.risk_groups_of(switches):
+            if group.kind != "switch":
+                shared[int(group.kind == "domain")] |= self._group_masks(group.nodes)
+        return np.asarray(shared.sum(axis=0), dtype=np.float64)
 
     def without(self, outage: Outage) -> "View":
         """The network as routes see it during an outage, and without drained links. Views are cached."""

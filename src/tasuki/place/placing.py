@@ -6,7 +6,7 @@ from itertools import product
 
 from tasuki.fabric import Reason, Refusal, StageUse, sum_stage_use
 from tasuki.place import blockers
-from tasuki.place.gate import gate
+from tasuki.place.gate import gate, unreported_failures
 from tasuki.place.hosts import Prices, Site
 from tasuki.place.model import TOLERANCE_MBPS, Chain, Claim, Occupancy, Outage, Placed, Placement, each_copy
 from tasuki.place.network import FAR, Network, View
@@ -70,10 +70,14 @@ def search(
         return compact
     thorough_effort_ms = min(effort.left_ms, thorough_ms(site.network))
     prices = Prices(site, loosely=loosely)
-    quick = QuickSearch(site, prices, seed, Effort(_QUICK_SHARE * thorough_effort_ms, effort))
+    quick_ms = _QUICK_SHARE * thorough_effort_ms
+    quick = QuickSearch(site, prices, seed, Effort(quick_ms, effort))
+    searches = [quick]
+    if _should_keep_copies_apart(site):
+        searches.insert(0, QuickSearch(site, prices, seed, Effort(quick_ms, effort), apart=True))
     for view in views_to_try(site):
-        for keep in (True, False) if earlier else (False,):
-            found = quick.run(view, keep=keep)
+        for keep, each in product((True, False) if earlier else (False,), searches):
+            found = each.run(view, keep=keep)
             if isinstance(found, Placement):
                 return found
             reasons = found.reasons
@@ -84,6 +88,12 @@ def search(
         if placement:
             return placement
     return Refusal(reasons)
+
+
+def _should_keep_copies_apart(site: Site) -> bool:
+    """Whether to try first for copies that share no machine or domain. Nobody is displaced for that."""
+    has_groups = any(len(groups) > 1 for groups in site.network.fabric.risk_groups.values())
+    return has_groups and site.chain.service.copies > 1 and not site.contest
 
 
 def _take_neighbours_along(site: Site, seed: int, effort: Effort) -> Placement | None:
@@ -122,7 +132,9 @@ def _can_stay(earlier: Placed, site: Site) -> bool:
     """Whether an earlier placement is of the same chain, and nothing asks it to move."""
     chain, placement = earlier
     is_asked_to_move = site.claim or not site.avoid.isdisjoint([*placement.hosts(), *placement.route_entries])
-    return chain == site.chain and not is_asked_to_move and not _must_leave_a_link(earlier, site)
+    if chain != site.chain or is_asked_to_move or _must_leave_a_link(earlier, site):
+        return False
+    return not any(unreported_failures(site.network.fabric, chain, placement))
 
 
 def _must_leave_a_link(earlier: Placed, site: Site) -> bool:
@@ -175,7 +187,9 @@ def _place_ahead_of(successor: Placed, site: Site, seed: int, *, thorough: bool)
         if isinstance(found, Refusal):
             reasons = found.reasons
             continue
-        reasons = gate(site.network.fabric, *successor, site.others, serving=(site.chain, found))
+        reasons = gate(
+            site.network.fabric, *successor, site.others, serving=(site.chain, found), is_stored=True
+        )
         if not reasons:
             return found
     return Refusal(reasons)

@@ -206,9 +206,8 @@ class Admission:
             return outcome
         version = outcome.versions[version_key(edit.deployment, edit.version)]
         receipt = Receipt(edit.request, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
-        return replace(
-            receipt, warnings=outcome.target(outcome.deployments[edit.deployment]).build.lost_cells
-        )
+        target = outcome.target(outcome.deployments[edit.deployment])
+        return replace(receipt, warnings=target.warnings_on_acknowledgement)
 
     def _note_cut_short(self, edit: intent.Edit, searches: SearchLog) -> None:
         situation, found = self._now(), (*searches.begun, *searches.inherited)

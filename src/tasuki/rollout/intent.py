@@ -194,10 +194,15 @@ def _is_indistinguishable(release: Release, build: Build, placement: Placement) 
 
 
 def _faults(
-    situation: Situation, deployment: Deployment, release: Release, *, after: Release | None
+    situation: Situation,
+    deployment: Deployment,
+    release: Release,
+    *,
+    after: Release | None,
+    is_stored: bool = False,
 ) -> tuple[Reason, ...]:
     others = occupancy_on(situation, release.switches, besides=deployment.id)
-    return gate(situation.fabric, release.chain, release.placement, others, serving=placed(after))
+    return gate(situation.fabric, *release.placed, others, serving=placed(after), is_stored=is_stored)
 
 
 def _forget_versions(state: State, deployment: Deployment) -> None:
@@ -241,7 +246,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
             state.next_serial(),
             edit.restores,
             edit.discarded_writes,
-            warnings=build.lost_cells,
+            warnings=state.target(state.deployments[edit.deployment]).warnings_on_acknowledgement,
         )
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
@@ -305,7 +310,7 @@ def _set_interim(
         (state.release(deployment.serving), interim),
         (interim, state.target(deployment)),
     ):
-        if reasons := _faults(situation, deployment, release, after=before):
+        if reasons := _faults(situation, deployment, release, after=before, is_stored=release is not interim):
             return reasons
     state.releases[interim.serial] = interim
     situation.update_deployment(deployment, interim=interim.serial)

@@ -271,7 +271,7 @@ def misfits(state: State, fabric: Fabric) -> list[Reason]:
     for deployment in deployments:
         others = occupancy(situation, besides=deployment.id)
         for release in state.releases_of(deployment):
-            reasons += _about(release, gate(fabric, release.chain, release.placement, others))
+            reasons += _about(release, gate(fabric, release.chain, release.placement, others, is_stored=True))
     return reasons
 
 

@@ -19,6 +19,7 @@ from tasuki.place import (
     is_overloaded,
     most_route_entries,
     pairs_without_an_endpoint,
+    single_failures,
 )
 from tasuki.rollout import buffering, custody, rest, schedule
 from tasuki.rollout.hardware.misfits import is_outdated
@@ -174,6 +175,8 @@ def _is_slow_to_close(situation: Situation, current: Generation) -> bool:
 def _is_flawed(routing: Routing, release: Release) -> bool:
     """Say whether routes have a kind of flaw that the release's primary paths do not."""
     expected = {warning.code for warning in release.placement.warnings}
+    if not single_failures(routing.warnings) <= single_failures(release.placement.warnings):
+        return True
     return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
 
 

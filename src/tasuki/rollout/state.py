@@ -8,7 +8,18 @@ from functools import cached_property
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Page, Pipeline, Register, Run
-from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing, SidePaths
+from tasuki.place import (
+    SINGLE_FAILURE,
+    Chain,
+    ChainSegment,
+    Copy,
+    Load,
+    Placed,
+    Placement,
+    Route,
+    Routing,
+    SidePaths,
+)
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
 from tasuki.rollout.lifecycle import AdminState
@@ -146,6 +157,11 @@ class Release:
         """Return the paths to keep to while these switches are away."""
         is_detoured = self.detour_routes and not absent.isdisjoint(self.carrying)
         return self.detour_routes if is_detoured else self.placement.routes
+
+    @property
+    def warnings_on_acknowledgement(self) -> tuple[Reason, ...]:
+        """What its tenant must hear at once: the cells that it loses, and the failures that would stop it."""
+        return (*self.build.lost_cells, *(w for w in self.placement.warnings if w.code == SINGLE_FAILURE))
 
     @property
     def reserved_for_passes(self) -> Load | None:

@@ -1,4 +1,4 @@
-"""Work that nobody asked for: copies moved off absent switches, mended or better splits, and shorter routes.
+"""Work that nobody asked for: copies moved away or apart, mended or better splits, and shorter routes.
 
 Each is a new release of the version that is there, and is placed and rehearsed just as an edit is.
 """
@@ -12,8 +12,8 @@ from statistics import fmean
 
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Chain, Placement, first_limits, lacks_room
-from tasuki.rollout import intent, rest, trading
+from tasuki.place import Chain, Placement, first_limits, lacks_room, single_failures
+from tasuki.rollout import intent, rest, spreading, trading
 from tasuki.rollout.admission import Admission, Move, Subject, place_move
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker
@@ -69,6 +69,7 @@ class Upkeep:
         self._moves_made: Counter[str] = Counter()
         self._searches = Searches(now().now_s, now().policy)
         self._splits_again: dict[str, _Failures] = {}
+        self._tried_to_spread: dict[str, Hashable] = {}
         self._last_shortened_s = now().now_s
         # A new leader would otherwise begin with the same deployments as the last one did.
         self._turn_to_shorten = epoch
@@ -93,6 +94,10 @@ class Upkeep:
             deployment, release = found
             self._improving.add(deployment.id)
             yield _marked(self._improving, deployment.id, self._improve(deployment, release))
+        if found := self._next_to_spread(situation):
+            deployment, release = found
+            self._moving.add(deployment.id)
+            yield _marked(self._moving, deployment.id, self._spread(deployment.id, release))
         if name_in_turn := self._next_to_shorten(situation):
             self._moving.add(name_in_turn)
             yield _marked(self._moving, name_in_turn, self._shorten(name_in_turn))
@@ -315,6 +320,28 @@ class Upkeep:
                 yield from self._rearrange(deployment, move, why, compiled, may_wait=False)
             except ConflictError:
                 self._searches.take_back(deployment.id)
+
+    # Copies that fail together
+
+    def _next_to_spread(self, situation: Situation) -> tuple[Deployment, Release] | None:
+        """One moves at a time, and only while no other must."""
+        deployments = situation.state.deployments
+        for name in self._tried_to_spread.keys() - deployments.keys():
+            del self._tried_to_spread[name]
+        for name, deployment in deployments.items() if not self._moving else ():
+            release = spreading.exposed_release(situation, deployment)
+            if release and self._tried_to_spread.get(name) != spreading.prospects(situation, release):
+                self._tried_to_spread[name] = spreading.prospects(situation, release)
+                return deployment, release
+        return None
+
+    def _spread(self, name: str, old: Release) -> Procedure[None]:
+        situation = self._now()
+        move = Move(old, situation.switches_to_avoid() | _down(situation), loosely=True)
+        if found := (yield from in_worker(situation, partial(spreading.find_safer, name, move))):
+            new, why = found
+            decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
+            yield from self._admission.candidates.accept(name, decide)
 
     # Shorter routes
 
@@ -630,6 +657,7 @@ def shortening(old: Release, new: Placement, policy: Policy) -> str | None:
     """Say why a new placement is worth a rollout, if it is. It may cost no backup, and no copy meanwhile."""
     evicts = any(copy.evicts or copy.late for copies in new.copies for copy in copies)
     has_new_flaws = {w.code for w in new.warnings} - {w.code for w in old.placement.warnings}
+    has_new_flaws |= single_failures(new.warnings) - single_failures(old.placement.warnings)
     before, after = mean_hops(old.chain, old.placement), mean_hops(old.chain, new)
     worthwhile_hops = max(policy.worthwhile_hops, policy.worthwhile_hops_share * before)
     if evicts or has_new_flaws or before - after < worthwhile_hops:

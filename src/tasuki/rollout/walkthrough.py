@@ -15,6 +15,7 @@ from typing import NamedTuple
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     GENERATIONS,
+    SINGLE_FAILURE,
     TOLERANCE_MBPS,
     Load,
     Occupancy,
@@ -598,7 +599,7 @@ def _has_backups(posture: _Posture) -> bool:
     routes = posture.routes
     if all(route.share for route in routes.routes) or (isinstance(routes, Routing) and routes.stranded):
         return False
-    is_sound = all(warning.code == "backup_capacity" for warning in routes.warnings)
+    is_sound = all(warning.code in ("backup_capacity", SINGLE_FAILURE) for warning in routes.warnings)
     return is_sound and posture.release.chain.service.copies > 1
 
 

@@ -21,6 +21,8 @@ from tasuki.place.routes import Traffic
 _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05
+_LAST_RESORT = 1000.0
+"""More than all other prices of a switch together."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,11 +59,13 @@ class Tactics:
 
     Where `hops_bind`, prices hardly count, and ports that are too far get copies of their own. Traffic
     that is too much for one link gets several `chains` side by side, which meet only at register owners.
+    If copies are kept `apart`, two of a segment share a machine or a domain only where no other has room.
     """
 
     bias: tuple[Vector, ...]
     hops_bind: bool = False
     chains: int = 1
+    apart: bool = False
 
 
 class Chooser:
@@ -165,7 +169,21 @@ class Chooser:
         keeps_enough = not chosen and kept and len(self._kept[segment]) >= self._chain.service.copies
         if has_owner or keeps_enough:
             return self._only(existing)
-        return np.minimum(self._only(existing), self._new_price(segment))
+        return np.minimum(self._only(existing), self._new_price(segment) + self._price_beside_kept(segment))
+
+    def _price_beside_kept(self, segment: int) -> Vector | float:
+        """A new first copy may be the only one to join the kept copies, so it must be apart from them."""
+        is_first = self._tactics.apart and self._kept[segment] and not self._copies[segment]
+        return self._price_of_sharing(self._kept[segment]) if is_first else 0.0
+
+    def _price_of_sharing(self, copies: Sequence[Copy]) -> Vector:
+        """Prices a copy beside these. Unless they are kept `apart`, only another domain is worth a little."""
+        hosts = [copy.switch for copy in copies]
+        if self._tactics.apart:
+            return _LAST_RESORT * self._network.risks_shared_with(hosts)
+        domain = self._network.domain
+        shares_a_domain = np.isin(domain, domain[self._network.mask(hosts)])
+        return np.where(shares_a_domain, self._scale * self._prices.shared_risk, 0.0)
 
     def _price_in_parallel_chain(self, segment: int) -> Vector:
         """Prices the hosts of a segment in a chain that shares only owners with those before it."""
@@ -186,12 +204,10 @@ class Chooser:
         return np.where(self._reachable, self._scale * price + self._tactics.bias[segment], np.inf)
 
     def _spare_price(self, segment: int) -> Vector:
-        """Prices a further copy, which should be in another domain than those so far."""
-        taken = self._network.mask(copy.switch for copy in self._copies[segment])
-        same_domain = np.isin(self._network.domain, self._network.domain[taken])
-        return np.where(
-            taken, np.inf, self._new_price(segment) + self._scale * self._prices.same_domain * same_domain
-        )
+        """Prices a further copy, which should not fail together with those so far."""
+        copies = self._copies[segment]
+        taken = self._network.mask(copy.switch for copy in copies)
+        return np.where(taken, np.inf, self._new_price(segment) + self._price_of_sharing(copies))
 
     def _add_spare(self, segment: int) -> bool:
         """Takes a spare copy near the hosts before and after, so that a bypass is short."""

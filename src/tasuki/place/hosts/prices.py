@@ -34,7 +34,7 @@ _LOADED_ANYWAY = 0.6
 _PINNING = 12.0
 _DISPLACING = 10.0
 _FOUGHT_OVER = 0.2
-_SAME_DOMAIN = 1.5
+_SHARED_RISK = 1.5
 _SPARE_HOP = 0.25
 _SPARE_HOP_FOR_FEW_ENTRIES = 2.0
 _COURTESY_FOR_FEW_ENTRIES = 0.2
@@ -47,7 +47,7 @@ class Prices:
     pays less. `hub` is the part of `base` that keeps well-connected switches for the chains that they
     shorten. Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave, and pay
     `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it, and
-    `same_domain` for sharing a domain with another copy.
+    `shared_risk` for a machine, and again for a domain, that it shares with another copy.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
@@ -64,7 +64,7 @@ class Prices:
         if not loosely and _has_a_pool(site):
             self.base += _waiting(site)
             self.second_wave = _BUSY
-        self.same_domain, self.spare_hop = _SAME_DOMAIN, _SPARE_HOP
+        self.shared_risk, self.spare_hop = _SHARED_RISK, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):
             # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
             self.base *= _COURTESY_FOR_FEW_ENTRIES

@@ -1,10 +1,12 @@
 """Turns ECMP paths into entries, with a backup for every hop.
 
 A node that loses the link to its next hop cannot tell whether the link or the neighbour failed. Its
-backup is therefore a *bypass* that keeps off the neighbour, which serves in both cases. A bypass heads
-for the path's next host and rejoins the ECMP path there; if that host is lost, it runs the segment on another
-copy and heads for the host after. Bypasses need no backups of their own: the one failure has happened,
-they avoid it, and if the ECMP path meets it again later, that hop has its own bypass.
+backup is therefore a *bypass* that keeps off the neighbour, which serves in both cases. Where it can, it
+keeps off the neighbour's whole machine or domain, which may have failed as one.
+
+A bypass heads for the path's next host and rejoins the ECMP path there; if that host is lost, it runs the
+segment on another copy and heads for the host after. Bypasses need no backups of their own: the one failure
+has happened, they avoid it, and if the ECMP path meets it again later, that hop has its own bypass.
 
 Where there is no way round the neighbour, the bypass avoids only the link. If the neighbour is then
 found dead from a second side, the packet has no path, or it needs a register's standby. So a standby
@@ -12,17 +14,17 @@ gets packets only once its owner is unreachable, and never because one link to t
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
+from tasuki.fabric import RiskGroup
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
 from tasuki.place.routes.paths import (
     SPARING,
     Ledger,
-    Link,
     Loads,
     Margin,
     Obstacles,
@@ -142,9 +144,9 @@ class Protector:
         others = sorted(
             (h for h in hosts.active if h != primary), key=lambda h: self._finder.view.hops(start, h)
         )
-        for round_node in (True, False):
+        for obstacles in self._ways_round(start, failure):
             for host in (primary, *others):
-                if path := self._path(start, host, failure, course.mbps, round_node=round_node):
+                if path := self._path(start, host, failure, course.mbps, obstacles):
                     end = course.runs[segment]
                     if host != primary:
                         end = self._stand_in(course, segment, host, failure)
@@ -156,32 +158,49 @@ class Protector:
     ) -> NextHops:
         """Follows a path, and turns to the standby where it meets the failed neighbour, if that proves dead.
 
-        So it does where it enters the owner's domain, if that is the neighbour's and may have failed as one.
+        It also does where it enters a machine or a domain that has the neighbour and the owner.
         """
-        hosts, domain = self._hosts[segment], self._domain(failure.neighbour)
+        hosts = self._hosts[segment]
         if not hosts.standby:
             return (self._graph.follow(path, end),)
-        is_the_owners = self._domain(hosts.active[0]) == domain != self._domain(hosts.standby)
+        with_owner = [
+            group.nodes
+            for group in self._suspects(path[0], failure)
+            if hosts.active[0] in group.nodes and hosts.standby not in group.nodes
+        ]
         next_hops: NextHops = ()
         for at in reversed(range(len(path) - 1)):
-            enters = is_the_owners and self._domain(path[at]) != domain == self._domain(path[at + 1])
+            enters = any(path[at] not in nodes and path[at + 1] in nodes for nodes in with_owner)
             onward = self._graph.forward(path[at + 1], next_hops) if next_hops else end
             next_hops = (onward,)
             if enters or path[at + 1] == failure.neighbour:
                 next_hops += self._to_standby(course, segment, path[at], failure)
         return next_hops or (end,)
 
-    def _domain(self, node: str) -> str | None:
-        switch = self._finder.view.network.fabric.switches.get(node)
-        return switch.domain if switch else None
+    def _suspects(self, start: str, failure: _Failure) -> list[RiskGroup]:
+        """Lists what may have failed with the neighbour and not with `start`, the widest first."""
+        groups = self._finder.view.network.fabric.risk_groups[failure.neighbour]
+        return [group for group in groups if group.kind != "switch" and start not in group.nodes]
+
+    def _ways_round(self, start: str, failure: _Failure, *, or_link: bool = True) -> Iterator[Obstacles]:
+        """Yields what a bypass should keep off, the best choice first.
+
+        A way round a whole domain is longer, so it is not sought where route entries are scarce.
+        """
+        suspects = [] if self._finder.entries_are_scarce else self._suspects(start, failure)
+        for widest in range(len(suspects)):
+            yield Obstacles(frozenset[str]().union(*(group.nodes for group in suspects[widest:])))
+        yield Obstacles(frozenset([failure.neighbour]))
+        if or_link:
+            yield Obstacles.of_links((failure.node, failure.neighbour))
 
     def _to_standby(self, course: _Course, segment: int, start: str, failure: _Failure) -> NextHops:
-        """Adds a way to the standby, which keeps off the failed neighbour's whole domain if it can."""
+        """Adds a way to the standby, if there is one without the failed neighbour."""
         if not (standby := self._hosts[segment].standby):
             return ()
-        path = self._path(start, standby, failure, course.mbps, round_node=True, round_domain=True)
-        if path:
-            return (self._graph.follow(path, self._stand_in(course, segment, standby, failure)),)
+        for obstacles in self._ways_round(start, failure, or_link=False):
+            if path := self._path(start, standby, failure, course.mbps, obstacles):
+                return (self._graph.follow(path, self._stand_in(course, segment, standby, failure)),)
         return ()
 
     def _owner_to_standby(self, course: _Course, segment: int, owner: str) -> NextHopGroups:
@@ -239,33 +258,22 @@ class Protector:
 
     def _bypass_to_port(self, start: str, port: int, mbps: float, failure: _Failure) -> NextHops:
         endpoint = self._traffic.endpoints[port]
-        for round_node in (True, False):
-            if path := self._path(start, endpoint, failure, mbps, round_node=round_node):
+        for obstacles in self._ways_round(start, failure):
+            if path := self._path(start, endpoint, failure, mbps, obstacles):
                 return (self._graph.follow(path, self._graph.add(endpoint, Deliver(port))),)
         return ()
 
     def _path(
-        self,
-        start: str,
-        goal: str,
-        failure: _Failure,
-        mbps: float,
-        *,
-        round_node: bool,
-        round_domain: bool = False,
+        self, start: str, goal: str, failure: _Failure, mbps: float, obstacles: Obstacles
     ) -> Path | None:
-        """Finds a bypass round the neighbour or only round the link, and notes the load that it shifts.
+        """Finds a bypass round the obstacles, and notes the load that it shifts.
 
         If it can, it keeps to switches with a free entry, and to links with room for all that this failure
         shifts.
         """
-        link: Link = (failure.node, failure.neighbour)
-        obstacles = Obstacles(frozenset(link[1:])) if round_node else Obstacles.of_links(link)
         if self._closed:
             obstacles = Obstacles(obstacles.nodes | (self._closed - {goal}), obstacles.links)
         path = self._closest_path(start, goal, obstacles)
-        if path and round_domain:
-            path, obstacles = self._round_domain(path, obstacles, self._domain(failure.neighbour))
         if path and any(self._is_full(switch) for switch in path[1:-1]):
             path, obstacles = self._round_full_switches(path, obstacles)
         shifted = self._shifted[failure.neighbour]
@@ -294,17 +302,6 @@ class Protector:
         if key not in self._closest:
             self._closest[key] = self._finder.find(start, goal, obstacles, slack_hops=_SLACK_HOPS)
         return self._closest[key]
-
-    def _round_domain(self, path: Path, obstacles: Obstacles, domain: str | None) -> tuple[Path, Obstacles]:
-        """Adds a domain to the obstacles of a path that only crosses it, if there is as short a way round."""
-        domains = list(map(self._domain, path))
-        if domain not in domains or domain in (None, domains[0], domains[-1]):
-            return path, obstacles
-        switches = self._finder.view.network.fabric.switches
-        inside = {name for name, switch in switches.items() if switch.domain == domain}
-        more = Obstacles(obstacles.nodes | inside, obstacles.links)
-        other = self._closest_path(path[0], path[-1], more)
-        return (other, more) if other and len(other) <= len(path) else (path, obstacles)
 
     def _is_full(self, switch: str) -> bool:
         return self._graph.counts[switch] >= self._finder.most_entries(switch)

@@ -1,11 +1,13 @@
-"""What becomes of the demand when one switch fails, found by walking the finished graph."""
+"""What becomes of the demand when one switch, domain or machine fails, by walking the finished graph."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
+from tasuki.fabric import RiskGroup
 from tasuki.forwarding import Deliver, Run
-from tasuki.place.model import TOLERANCE_MBPS, Route
+from tasuki.place.model import TOLERANCE_MBPS, Outage, Route
+from tasuki.place.network import View
 from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Link, Loads, Path, add_load
 from tasuki.place.routes.traffic import EcmpPath, Traffic
@@ -16,17 +18,28 @@ class Failures:
     """`spare_load` is the most that any one failure adds to a link, and `causes` names that switch.
 
     `backups` are enough of the routes taken to show, for each pair, one without each switch that
-    is not `indispensable`.
+    is not `indispensable`. The `fatal` failures stop some flow whose two racks outlast them.
     """
 
     spare_load: Loads
     causes: dict[Link, str]
     backups: tuple[Route, ...]
     indispensable: frozenset[str]
+    fatal: frozenset[RiskGroup] = frozenset()
 
 
-def try_failures(graph: Graph, traffic: Traffic, ecmp_paths: Iterable[tuple[EcmpPath, NextHops]]) -> Failures:
-    """Kills each switch of each route in turn. Each ECMP path comes with the next hops that enter it."""
+def try_failures(
+    view: View,
+    graph: Graph,
+    traffic: Traffic,
+    ecmp_paths: Iterable[tuple[EcmpPath, NextHops]],
+    stopping_registers: Collection[RiskGroup],
+) -> Failures:
+    """Kills each switch of each route in turn, and each domain and machine. Only switches count for loads.
+
+    Each ECMP path comes with the next hops that enter it.
+    """
+    fatal: set[RiskGroup] = set()
     shifted: dict[str, Loads] = defaultdict(dict)
     on_all_routes: dict[tuple[int, int], set[str]] = {}
     backups = []
@@ -35,20 +48,42 @@ def try_failures(graph: Graph, traffic: Traffic, ecmp_paths: Iterable[tuple[Ecmp
             mbps = route.share * traffic.mbps[route.from_port][route.to_port]
             needed = on_all_routes.setdefault((route.from_port, route.to_port), set(route.path))
             needed.intersection_update(route.path)
-            usual = _with_all_passes(graph, next_hops, route, None) if traffic.passes > 1 else route.path
+            usual = _with_all_passes(graph, next_hops, route, ()) if traffic.passes > 1 else route.path
             for dead in dict.fromkeys(usual):
-                backup, arrives = _walk(graph, next_hops, route, dead)
-                taken = _with_all_passes(graph, next_hops, route, dead) if traffic.passes > 1 else backup.path
+                backup, arrives = _walk(graph, next_hops, route, (dead,))
+                taken = (
+                    _with_all_passes(graph, next_hops, route, (dead,)) if traffic.passes > 1 else backup.path
+                )
                 add_load(shifted[dead], usual, -mbps)
                 add_load(shifted[dead], taken, mbps)
                 if arrives and dead in needed:
                     needed.intersection_update(backup.path)
                     backups.append(backup)
+            racks = traffic.endpoints[route.from_port], traffic.endpoints[route.to_port]
+            suspects = {*view.network.fabric.risk_groups_of(usual), *stopping_registers}
+            for group in _outlasted_by(racks, view, suspects - fatal):
+                if group in stopping_registers or not _arrives(graph, next_hops, route, group.nodes):
+                    fatal.add(group)
     spare_load, causes = _worst(shifted)
-    return Failures(spare_load, causes, tuple(backups), frozenset().union(*on_all_routes.values()))
+    indispensable = frozenset[str]().union(*on_all_routes.values())
+    return Failures(spare_load, causes, tuple(backups), indispensable, frozenset(fatal))
 
 
-def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: str) -> tuple[Route, bool]:
+def _outlasted_by(racks: Collection[str], view: View, groups: Iterable[RiskGroup]) -> Iterator[RiskGroup]:
+    """Yields the failures that leave each rack alive, and with a switch. No placement outlasts the others."""
+    in_full_service = view.network.without(Outage())
+    for group in groups:
+        if not any(rack in group.nodes or in_full_service.beside(rack) <= group.nodes for rack in racks):
+            yield group
+
+
+def _arrives(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> bool:
+    """Says whether a packet that takes every pass gets to its port."""
+    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True)
+    return any(isinstance(vertex.action, Deliver) for vertex in visits)
+
+
+def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> tuple[Route, bool]:
     """Returns the way that a route's packets take while a switch is dead, and whether they arrive."""
     visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead))
     arrives = bool(visits) and isinstance(visits[-1].action, Deliver)
@@ -58,7 +93,7 @@ def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: str) -> tuple[R
     return Route(route.from_port, route.to_port, 0.0, path, runs), arrives
 
 
-def _with_all_passes(graph: Graph, next_hops: NextHops, route: Route, dead: str | None) -> Path:
+def _with_all_passes(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> Path:
     """Returns the switches that a packet visits if it takes every pass."""
     visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True)
     return tuple(vertex.node for vertex in visits if not isinstance(vertex.action, Deliver))

@@ -5,7 +5,7 @@ Equal entries are stored once, which is how ECMP paths and backups come to share
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding import BY_GROUP, TO_STANDBY, Action, Deliver, Entry, Forward, Hop, Ingress, Run
@@ -101,14 +101,14 @@ class Graph:
         next_hops: NextHops,
         to_port: int,
         last_segment: int,
-        dead: str | None,
+        dead: Container[str],
         *,
         all_passes: bool = False,
     ) -> Iterator[Vertex]:
-        """Follows a packet while one switch is dead. It ends at an endpoint unless it is dropped."""
+        """Follows a packet while some nodes are dead. It ends at an endpoint unless it is dropped."""
         while True:
             for number in next_hops:
-                if (vertex := self.vertices[number]).node != dead:
+                if (vertex := self.vertices[number]).node not in dead:
                     break
             else:
                 return

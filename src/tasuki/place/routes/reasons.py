@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from tasuki.fabric import Port, Reason
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy
+from tasuki.place.model import SINGLE_FAILURE, TOLERANCE_MBPS, Chain, Load, Occupancy
 from tasuki.place.network import FAR, View
 from tasuki.place.routes.failures import Failures
 from tasuki.place.routes.registers import Hosts
@@ -101,3 +101,12 @@ def single_points(view: View, chain: Chain, failures: Failures) -> Iterator[Reas
     if switches and chain.service.copies > 1:
         message = f"Some of the traffic of {chain.name} has no backup that avoids {', '.join(switches)}."
         yield Reason("no_backup", message, subjects=tuple(switches))
+
+
+def single_failures(chain: Chain, failures: Failures) -> Iterator[Reason]:
+    """Names each machine, domain and switch that some flow cannot do without, though it has spare copies."""
+    if failures.fatal and chain.service.copies > 1:
+        labels = tuple(sorted(group.label for group in failures.fatal))
+        message = f"Flows of {chain.name} would stop if any one of these failed: {', '.join(labels)}."
+        remedy = "Give its copies room and a path elsewhere. A register needs a switch in a third place too."
+        yield Reason(SINGLE_FAILURE, message, subjects=labels, remedy=remedy)

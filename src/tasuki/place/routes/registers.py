@@ -79,7 +79,8 @@ def assign_hosts(
         present = [node for register in segment.registers for node in holders.get(register.id, ())[:1]]
         owner = next(host for host in (given[0], *present, *usable) if host in usable)
         standbys = (host for host in usable if host != owner and view.island(host) == view.island(owner))
-        standby = next(standbys, None)
+        shared_risks = view.network.risks_shared_with([owner])
+        standby = min(standbys, key=lambda host: shared_risks[view.network.index[host]], default=None)
         assigned.append(Hosts((owner,), standby if _has_an_arbiter(view, traffic, owner, standby) else None))
     return assigned
 

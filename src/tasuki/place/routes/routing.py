@@ -251,6 +251,7 @@ class _Draft:
             *reasons.overloads(self._capacity_mbps, self._occupancy, self._load),
             *reasons.weak_backups(self._capacity_mbps, self._occupancy, self._load, failures),
             *reasons.single_points(self._view, self._chain, failures),
+            *reasons.single_failures(self._chain, failures),
             *self._take_over(graph, outage, pickups),
         ]
         return Routing(
@@ -311,7 +312,9 @@ class _Draft:
             pairs = zip(self.ecmp_paths, self._ways_back, strict=True)
             ways_back = [way_back for ecmp_path, way_back in pairs if ecmp_path.port == port]
             entrances += zip(own, protector.add_port(port, own, ways_back), strict=True)
-        return try_failures(graph, self._traffic, entrances)
+        fabric = self._view.network.fabric
+        stopping = {group for found in self._replications if found for group in found.exposure(fabric).stop}
+        return try_failures(self._view, graph, self._traffic, entrances, stopping)
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""

@@ -9,7 +9,7 @@ import numpy as np
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
 from tasuki.place.hosts import Chooser, Prices, Room, Shortage, Site, Tactics, succeed_in_turns
-from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy
+from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, single_failures
 from tasuki.place.network import Vector, View
 from tasuki.place.routes import Traffic
 from tasuki.place.search.effort import Effort
@@ -28,7 +28,8 @@ _RESERVED = 100.0
 class QuickSearch:
     """Makes a few attempts to place a chain. Each takes some milliseconds, and changes the next."""
 
-    def __init__(self, site: Site, prices: Prices, seed: int, effort: Effort) -> None:
+    def __init__(self, site: Site, prices: Prices, seed: int, effort: Effort, *, apart: bool = False) -> None:
+        self._apart = apart
         self._site = site
         self._network = site.network
         self._chain = site.chain
@@ -44,7 +45,7 @@ class QuickSearch:
         With `keep`, the copies of earlier placements stay where they are.
         """
         bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
-        tactics = Tactics(bias, chains=min(self._chain.service.copies, self._links_filled))
+        tactics = Tactics(bias, chains=min(self._chain.service.copies, self._links_filled), apart=self._apart)
         placements: list[Placement] = []
         failures: list[Sequence[Reason]] = []
         for attempt in range(_ATTEMPTS):
@@ -68,7 +69,7 @@ class QuickSearch:
                 break
             tactics = self._learning_from(found.warnings, copies, tactics)
         if placements:
-            return min(placements, key=lambda placement: len(placement.warnings))
+            return min(placements, key=_flaws)
         return Refusal(blockers.merged(failures))
 
     def in_turns(self, view: View) -> Placement | None:
@@ -135,3 +136,7 @@ class QuickSearch:
         for row, chosen in zip(tactics.bias, hosts, strict=True):
             bias.append(row + _BLAME * blamed + nudge * chosen)
         return replace(tactics, bias=tuple(bias))
+
+
+def _flaws(placement: Placement) -> tuple[int, int]:
+    return len(single_failures(placement.warnings)), len(placement.warnings)

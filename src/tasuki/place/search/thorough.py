@@ -222,14 +222,14 @@ class _Search:
         return missing
 
     def _best_spare(self, index: int, copies: Sequence[Sequence[Copy]], prices: Vector) -> str:
-        """Picks a cheap switch near the segment's first copy, in another domain than its copies."""
+        """Picks a cheap switch near the segment's first copy, apart from its copies."""
         row = copies[index]
         hops = self._view.hops_from_all(row[0].switch) if row else self._hops_to_ports
-        same_domain = np.isin(self._network.domain, self._network.domain[self._numbers(row)])
+        shared_risks = self._network.risks_shared_with(copy.switch for copy in row)
         costs = (
             prices
             + 2 * self._prices.spare_hop * np.minimum(hops, len(hops))
-            + self._prices.same_domain * same_domain
+            + self._prices.shared_risk * shared_risks
         )
         return self._network.switches[int(np.argmin(costs))]
 

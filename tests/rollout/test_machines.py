@@ -1,0 +1,52 @@
+"""Copies that have to share a machine are reported, and move apart once they can."""
+
+from tasuki.control.views import deployments
+from tasuki.place import single_failures
+from tasuki.rollout import intent
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_domains import machines
+
+FABRIC = machines("uvwxyz")
+HOMES = dict(zip("uvwxyz", "aabbcc", strict=True))
+FABRIC = FABRIC.on_machines({node: HOMES[node[0]] for node in FABRIC.neighbours})
+
+
+def fatal(cluster: Scenario) -> frozenset[str]:
+    """The failures that the status of the deployment names."""
+    return single_failures(
+        deployments.deployment(cluster.situation, cluster.deployment("a"), {}, None).warnings
+    )
+
+
+def test_the_answer_and_the_status_name_the_machine_that_has_every_copy():
+    fabric = machines("wxyz")
+    cluster = Scenario(
+        fabric.on_machines({node: "a" if "spine" in node else "b" for node in fabric.neighbours})
+    )
+    receipt = cluster.answer(cluster.send_version("a", cluster.build("a", "X")))
+    cluster.settle()
+    assert single_failures(receipt.warnings) == fatal(cluster) == {"machine a"}
+
+
+def test_the_status_names_the_copy_that_a_drain_leaves_alone():
+    cluster = Scenario(machines("xy"))
+    cluster.deploy("a", "x")
+    assert not fatal(cluster)
+    cluster.change(intent.request_maintenance, "m", ("x-spine",), "operator", allow_drops=False)
+    cluster.until(lambda: "switch y-spine" in fatal(cluster))
+
+
+def test_copies_that_were_placed_during_a_maintenance_move_apart_after_it():
+    cluster = Scenario(FABRIC)
+    others = tuple(f"{domain}-spine" for domain in "wxyz")
+    cluster.change(intent.request_maintenance, "m", others, "operator", allow_drops=False)
+    cluster.settle()
+    cluster.deploy("a", "X", racks=(2, 4))
+
+    assert "machine a" in fatal(cluster)
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.until(lambda: not fatal(cluster), within_s=15)
+    cluster.settle()
+    holders = cluster.leader.state.current("a").routing.holders["a:r0"]
+    assert len({FABRIC.machines[holder] for holder in holders}) == 2
+    assert all(packet.delivered for packet in cluster.promises.packets)
