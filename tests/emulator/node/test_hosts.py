@@ -15,6 +15,7 @@ from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.layers.l2 import Dot1Q, Ether
 
 from tasuki.emulator.engine import connected_socket, send_datagrams
+from tasuki.emulator.node.hosts import SOURCE_PORTS
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
@@ -68,6 +69,38 @@ async def test_flows_are_shared_out_and_each_keeps_to_one_way(start_rig):
             await rig.all_delivered()
     assert not flows["a"].keys() & flows["c"].keys()
     assert 35 <= len(flows["a"]) <= 65
+
+
+async def delivered_from_ports(rig, frames):
+    """Send frames in one batch, and return each that is delivered with its datagram's source port."""
+    with socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as host:
+        host.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        host.bind(("127.0.0.1", 0))
+        await rig.flip(stateless(1, deliver_to=f"127.0.0.1:{host.getsockname()[1]}"))
+        with rig.stopped("west"):
+            for frame in frames:
+                rig.send(frame)
+        async with asyncio.timeout(PATIENCE_S):
+            found = [await asyncio.get_running_loop().sock_recvfrom(host, 2000) for _ in frames]
+    return [(Ether(data[8:]), port) for data, (_, port) in found]
+
+
+async def test_each_flow_is_delivered_in_order_from_a_source_port_that_its_hash_picks(start_rig):
+    flows = [(ttl, port) for ttl in (1, 2, 3) for port in range(48)]
+    frames = [bytes(ETHERNET / IP(src="10.0.0.1", dst="10.0.0.2", ttl=t) / UDP(sport=p)) for t, p in flows]
+    delivered = await delivered_from_ports(await start_rig(), frames)
+    for flow in range(48):
+        own = [(frame.ttl, port) for frame, port in delivered if frame.sport == flow]
+        assert own == [(ttl, own[0][1]) for ttl in (1, 2, 3)]
+    assert len({port for _, port in delivered}) == SOURCE_PORTS
+
+
+async def test_frames_without_ip_keep_their_order_across_source_ports(start_rig):
+    addresses = [f"02:00:{number:02x}:00:00:01" for number in range(48)]
+    frames = [bytes(Ether(src=ETHERNET.src, dst=each, type=0x88B5) / bytes(32)) for each in addresses]
+    delivered = await delivered_from_ports(await start_rig(), frames)
+    assert [frame.dst for frame, _ in delivered] == addresses
+    assert len({port for _, port in delivered}) == SOURCE_PORTS
 
 
 async def test_hostile_datagrams_are_counted_and_go_nowhere(start_rig):

@@ -6,12 +6,13 @@ import select
 import struct
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, SOL_SOCKET, fromfd
 
 from tasuki.emulator.datapath.interface import TrafficClass, Upcall
 from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
+from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.packets import (
     EXCESS,
     LARGEST_PACKET_BYTES,
@@ -94,11 +95,11 @@ class Intake:
         return policer.police(frame_bytes, came_at) if policer else EXCESS
 
 
-def deliver(shared: Shared, socket: int, vni: int, records: bytearray) -> None:
-    """Sends an outlet's packets to their host, unless `socket` is -1."""
+def deliver(shared: Shared, sockets: Sequence[int], vni: int, records: bytearray) -> None:
+    """Sends an outlet's packets to their host, unless there are no `sockets`."""
     failed = 0
-    for _, packet in split_records(records) if socket >= 0 else ():
-        datagram = vxlan_header(vni) + packet
+    for _, packet in split_records(records) if sockets else ():
+        socket, datagram = sockets[flow_hash(packet) % len(sockets)], vxlan_header(vni) + packet
         # A first refusal may be news of an earlier datagram.
         if not _send(socket, datagram) and not _send(socket, datagram):
             failed += 1

@@ -127,5 +127,5 @@ class Datapath(Protocol):
 
     def clear_deliveries(self) -> None: ...
 
-    def add_delivery(self, outlet: int, socket: int, vni: int, /) -> None:
-        """Sends an outlet's packets to a host on a connected socket. With -1, they end here."""
+    def add_delivery(self, outlet: int, sockets: tuple[int, ...], vni: int, /) -> None:
+        """Sends an outlet's packets to a host, each flow on one connected socket. With none, they end."""

@@ -27,7 +27,7 @@ class PythonDatapath:
         loop.queue_between = self._queue_between
         self._intakes: dict[int, Intake] = {}
         self._policers: dict[int, Policer] = {}
-        self._deliveries: dict[int, tuple[int, int]] = {}
+        self._deliveries: dict[int, tuple[tuple[int, ...], int]] = {}
         self._watch_at = math.inf
         self._wake_on = 0
         self._stopping = False
@@ -228,5 +228,5 @@ class PythonDatapath:
     def clear_deliveries(self) -> None:
         self._deliveries.clear()
 
-    def add_delivery(self, outlet: int, socket: int, vni: int, /) -> None:
-        self._deliveries[outlet] = socket, vni
+    def add_delivery(self, outlet: int, sockets: tuple[int, ...], vni: int, /) -> None:
+        self._deliveries[outlet] = sockets, vni

@@ -23,6 +23,7 @@ from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
+from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
@@ -31,7 +32,14 @@ from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 
-_socket_to = functools.lru_cache(maxsize=256)(connected_socket)
+SOURCE_PORTS = 8
+"""Of the datagrams to one host. A flow keeps to one, so that ECMP and a card's queues can share flows out.
+More would make shorter trains: see journal/decisions/a-source-port-for-each-flow.md."""
+
+
+@functools.lru_cache(maxsize=256)
+def _sockets_to(address: str) -> tuple[socket.socket, ...]:
+    return tuple(connected_socket(address) for _ in range(SOURCE_PORTS))
 
 
 class Hosts:
@@ -140,11 +148,11 @@ class Hosts:
             if port.is_cpu:
                 continue
             if port.deliver_to is None:
-                self._datapath.add_delivery(outlet, -1, port.vni)
+                self._datapath.add_delivery(outlet, (), port.vni)
                 continue
             with contextlib.suppress(OSError, UnicodeError):
-                self._delivery_sockets.append(sock := _socket_to(port.deliver_to))
-                self._datapath.add_delivery(outlet, sock.fileno(), port.vni)
+                self._delivery_sockets += (sockets := _sockets_to(port.deliver_to))
+                self._datapath.add_delivery(outlet, tuple(sock.fileno() for sock in sockets), port.vni)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """What has passed the earlier rules on a VNI with no port is among the strays when this returns."""
@@ -274,6 +282,10 @@ def _send(port: Port, records: bytes) -> int:
     if port.deliver_to is None:
         return 0
     try:
-        return send_datagrams(_socket_to(port.deliver_to), vxlan_header(port.vni), records)
+        sockets, header = _sockets_to(port.deliver_to), vxlan_header(port.vni)
     except (OSError, UnicodeError):
         return sum(1 for _ in split_records(records))
+    return sum(
+        send_datagrams(sockets[flow_hash(packet) % len(sockets)], header, record(0, packet))
+        for _, packet in split_records(records)
+    )

@@ -78,22 +78,52 @@ static size_t send_train(int socket, struct iovec *parts, size_t count) {
     return failed;
 }
 
-/* Sends each packet behind `header`. Returns how many could not be sent. */
-size_t write_datagrams(int socket, Frame header, Frame records) {
+typedef struct {
+    size_t count;
     struct iovec parts[2 * MOST_SEGMENTS];
-    size_t count = 0, failed = 0;
+} Train;
+
+/* Sends what a train holds, and empties it. Returns how many datagrams could not be sent. */
+static size_t flush_train(int socket, Train *train) {
+    size_t count = train->count;
+    train->count = 0;
+    return count ? send_train(socket, train->parts, count) : 0;
+}
+
+/* Adds a datagram, after flushing a train that it cannot join. Returns how many could not be sent. */
+static size_t join_train(int socket, Train *train, Frame header, Frame packet) {
+    size_t size = header.length + packet.length, failed = 0;
+    bool fits = train->count && train->count < MOST_SEGMENTS && (train->count + 1) * size <= MOST_TRAIN_BYTES;
+    if (!fits || !size || packet.length != train->parts[1].iov_len)
+        failed = flush_train(socket, train);
+    train->parts[2 * train->count] = (struct iovec){(void *)header.bytes, header.length};
+    train->parts[2 * train->count++ + 1] = (struct iovec){(void *)packet.bytes, packet.length};
+    return failed;
+}
+
+/* Sends each packet behind `header`, on the socket that its flow's hash picks. Returns how many could not be sent.
+ *
+ * Each socket gathers its own train, so two IP flows may pass each other. Other frames stay in order, since only
+ * their program knows which of them are one flow.
+ */
+size_t write_datagrams(const int *sockets, size_t socket_count, Frame header, Frame records) {
+    Train trains[MOST_SOURCE_PORTS];
+    for (size_t i = 0; i < socket_count; i++)
+        trains[i].count = 0;
+    size_t failed = 0, latest_without_ip = socket_count;
     Frame packet;
-    for (u16 tag; next_record(&records, &tag, &packet); count++) {
-        size_t size = header.length + packet.length;
-        bool joins = count && size && packet.length == parts[1].iov_len;
-        if (count && (!joins || count == MOST_SEGMENTS || (count + 1) * size > MOST_TRAIN_BYTES)) {
-            failed += send_train(socket, parts, count);
-            count = 0;
+    for (u16 tag; next_record(&records, &tag, &packet);) {
+        size_t chosen = socket_count > 1 ? flow_hash(packet) % socket_count : 0;
+        if (chosen != latest_without_ip && !is_ip(packet)) {
+            if (latest_without_ip < socket_count)
+                failed += flush_train(sockets[latest_without_ip], &trains[latest_without_ip]);
+            latest_without_ip = chosen;
         }
-        parts[2 * count] = (struct iovec){(void *)header.bytes, header.length};
-        parts[2 * count + 1] = (struct iovec){(void *)packet.bytes, packet.length};
+        failed += join_train(sockets[chosen], &trains[chosen], header, packet);
     }
-    return failed + (count ? send_train(socket, parts, count) : 0);
+    for (size_t i = 0; i < socket_count; i++)
+        failed += flush_train(sockets[i], &trains[i]);
+    return failed;
 }
 
 /* What Python sees */
@@ -120,5 +150,5 @@ PyObject *send_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "iy#y#", &socket, &header.bytes, &header.length, &records.bytes,
                           &records.length))
         return NULL;
-    return PyLong_FromSize_t(write_datagrams(socket, header, records));
+    return PyLong_FromSize_t(write_datagrams(&socket, 1, header, records));
 }

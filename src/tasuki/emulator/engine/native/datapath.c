@@ -478,8 +478,15 @@ static PyObject *clear_deliveries(Datapath *self, PyObject *arguments) {
 }
 
 static PyObject *add_delivery(Datapath *self, PyObject *arguments) {
-    Delivery delivery;
-    PARSE("LiI", &delivery.outlet, &delivery.socket, &delivery.vni);
+    Delivery delivery = {0};
+    PyObject *sockets;
+    PARSE("LO!I", &delivery.outlet, &PyTuple_Type, &sockets, &delivery.vni);
+    delivery.socket_count = PyTuple_GET_SIZE(sockets);
+    if (delivery.socket_count > MOST_SOURCE_PORTS)
+        return PyErr_Format(PyExc_ValueError, "a delivery has %d sockets at most", MOST_SOURCE_PORTS);
+    for (size_t i = 0; i < delivery.socket_count; i++)
+        if (!PyArg_Parse(PyTuple_GET_ITEM(sockets, i), "i", &delivery.sockets[i]))
+            return NULL;
     append(&self->deliveries, &delivery, sizeof delivery);
     Py_RETURN_NONE;
 }

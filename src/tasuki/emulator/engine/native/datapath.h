@@ -63,8 +63,9 @@ typedef struct {
 
 typedef struct {
     i64 outlet;
-    int socket; /* -1 where packets end here */
     u32 vni;
+    size_t socket_count; /* 0 where packets end here */
+    int sockets[MOST_SOURCE_PORTS];
 } Delivery;
 
 typedef struct {

@@ -31,11 +31,22 @@ static u32 five_tuple(Frame addresses, u8 protocol, bool fragment, Frame ports) 
     return !fragment && (protocol == TCP || protocol == UDP || protocol == SCTP) ? crc32(crc, ports) : crc;
 }
 
-u32 flow_hash(Frame frame) {
+/* Returns the offset of the EtherType behind any VLAN tags. */
+static size_t innermost_type(Frame frame) {
     size_t at = 12;
     for (int i = 0; i < MOST_VLANS; i++)
         if (ether_type(frame, at) == VLAN || ether_type(frame, at) == OUTER_VLAN)
             at += 4;
+    return at;
+}
+
+bool is_ip(Frame frame) {
+    u16 type = ether_type(frame, innermost_type(frame));
+    return type == IPV4 || type == IPV6;
+}
+
+u32 flow_hash(Frame frame) {
+    size_t at = innermost_type(frame);
     Frame ip = from(frame, at + 2);
     if (ether_type(frame, at) == IPV4 && ip.length >= 20)
         return five_tuple(slice(ip, 12, 8), ip.bytes[9], ip.bytes[6] & 0x3F || ip.bytes[7],

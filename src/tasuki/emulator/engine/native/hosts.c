@@ -91,9 +91,9 @@ bool deliver(Datapath *self, Outlet *outlet) {
         if (delivery->outlet != outlet->number)
             continue;
         u32 header[] = {htobe32(VXLAN_HAS_VNI << 24), htobe32(delivery->vni << 8)}, failed = 0;
-        if (delivery->socket >= 0)
-            failed = write_datagrams(delivery->socket, (Frame){(u8 *)header, sizeof header},
-                                     contents(outlet->records));
+        if (delivery->socket_count)
+            failed = write_datagrams(delivery->sockets, delivery->socket_count,
+                                     (Frame){(u8 *)header, sizeof header}, contents(outlet->records));
         if (failed)
             upcall(self, UNREACHABLE, delivery->vni, (Frame){(u8 *)&failed, sizeof failed});
         return true;

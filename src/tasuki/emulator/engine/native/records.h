@@ -98,11 +98,13 @@ static inline void add_to(PyObject **list, PyObject *item) {
 }
 
 /* flows.c */
+bool is_ip(Frame);
 u32 flow_hash(Frame);
 u64 fingerprint(Frame);
 PyObject *fingerprint_of(PyObject *module, PyObject *arguments);
 
 /* datagrams.c */
+enum { MOST_SOURCE_PORTS = 64 };
 enum { DATAGRAMS_AT_ONCE = 32, DATAGRAM_SLOT_BYTES = LARGEST_PACKET_BYTES + 1 + 320 };
 typedef struct {
     u8 slots[DATAGRAMS_AT_ONCE][DATAGRAM_SLOT_BYTES]; /* An odd size spreads them over the cache. */
@@ -110,7 +112,7 @@ typedef struct {
 /* `stamp_s` is when it came, by the wall clock, or 0 if its socket does not say. */
 typedef void (*DatagramHandler)(void *context, Frame datagram, double stamp_s);
 size_t read_datagrams(int socket, DatagramSlots *, size_t enough, DatagramHandler, void *context);
-size_t write_datagrams(int socket, Frame header, Frame records);
+size_t write_datagrams(const int *sockets, size_t socket_count, Frame header, Frame records);
 PyObject *receive_datagrams(PyObject *module, PyObject *arguments);
 PyObject *send_datagrams(PyObject *module, PyObject *arguments);
 
