@@ -21,7 +21,7 @@ merges `<<` into the same list, where an override would look like a repeat.
 Text under a key that is like no known one is a note, and all else is an error.
 
 **Commands.** They are carried out on a small model of a fresh simple_switch, since later ones name earlier ones by handle. Translating line by line cannot do
-`table_modify`, groups or multicast nodes. A script of 52 commands gives the same 44 packets there and here. Two things were not as expected: a row's handle counts reuses
+`table_modify`, groups or multicast nodes. A script of 53 commands gives the same 44 packets there and here. Two things were not as expected: a row's handle counts reuses
 of its slot in its top byte, and simple_switch_CLI takes a short name only if it is unique in the whole program, where Tasuki asks that only among a table's actions.
 
 **A binary P4Info** goes to the server as Base64, because the client's own package has no protobuf.

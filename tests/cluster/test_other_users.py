@@ -68,6 +68,15 @@ async def test_etcd_answers_nobody_without_a_certificate(tmp_path):
             assert not await answers_without_a_certificate(blueprint.address(MEMBERS[0], port))
 
 
+@needs_etcd
+def test_old_and_new_etcd_are_both_told_that_a_peer_may_call_from_any_address(tmp_path):
+    with running_cluster(FABRIC, tmp_path, store="etcd"):
+        settings = json.loads((tmp_path / f"{MEMBERS[0]}.json").read_bytes())
+    assert settings["PeerTLSInfo"]["SkipClientSANVerify"]
+    assert settings["peer-transport-security"]["skip-client-san-verification"]
+    assert "skip-client-san-verification" not in settings["client-transport-security"]
+
+
 async def write_plain_folder(state):
     """Leaves a folder as Tasuki did before it used TLS on one machine, with one key saved."""
     with closing(PortClaims()) as ports, ExitStack() as running:

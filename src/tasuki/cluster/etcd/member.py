@@ -161,13 +161,16 @@ class Member:
             "initial-cluster-state": "new" if founding else "existing",
         }
         if self._tls:
-            settings["client-transport-security"] = settings["peer-transport-security"] = {
+            security = settings["client-transport-security"] = {
                 "trusted-ca-file": str(self._tls.authority),
                 "cert-file": str(self._tls.certificate),
                 "key-file": str(self._tls.key),
                 "client-cert-auth": True,
             }
             # A peer may call from another of its machine's addresses than the one in its certificate.
+            # etcd 3.4 and 3.5 take that only as a field of their own structure. Later ones have a key for it,
+            # and overwrite the field with that key's value.
+            settings["peer-transport-security"] = security | {"skip-client-san-verification": True}
             settings["PeerTLSInfo"] = {"SkipClientSANVerify": True}
         return settings
 
