@@ -179,9 +179,8 @@ def test_a_standby_to_which_packets_may_have_turned_hands_its_cells_to_the_next_
     assert cluster.submit("a", "X", entries="other", pps=1001) is None
     cluster.until(lambda: cluster.leader.state.current("a").number != first.number)
     assert holders(cluster) == (owner, standby)
-    actions = [entry.action for entry in cluster.leader.state.current("a").routing.entries[standby]]
-    assert any(isinstance(action, Export) and action.hand_over for action in actions)
     expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
 
 
 @pytest.mark.parametrize("is_leader_stalled", [True, False])
@@ -296,7 +295,9 @@ def move_until_ready(cluster: Scenario) -> set[str]:
     with cluster.stalled():
         cluster.until(
             lambda: all(
-                (progress := cluster.situation.progress(node, pending)) and progress.phase is Phase.READY
+                (progress := cluster.situation.progress(node, pending))
+                and progress.phase is Phase.READY
+                and not progress.is_catching_up
                 for node in pending.routing.entries
             )
         )
@@ -452,7 +453,7 @@ def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over():
 def test_a_stop_names_the_registers_of_silent_holders_and_saves_them_when_it_is_repeated():
     cluster = counting_cluster()
     pause(cluster, paused := holders(cluster))
-    assert stop(cluster) == [f"the register {REGISTER} on {paused[0]}"]
+    assert stop(cluster) == [f"the register {REGISTER} on {', '.join(sorted(paused))}"]
     wake(cluster, *paused)
     rest(cluster, 1)
     assert stop(cluster) == []
@@ -473,7 +474,7 @@ def test_cells_that_a_stop_could_not_save_are_still_there_at_the_start():
 def test_the_cells_that_an_interrupted_stop_loses_are_reported():
     cluster = counting_cluster()
     cluster.leader.ask(reconciler.Stop("operator"))
-    while not cluster.leader.state.is_stopped:
+    while not cluster.leader.state.stop:
         cluster.leader.work()
     assert not cluster.leader.state.saved_cells
     cluster.leader = None

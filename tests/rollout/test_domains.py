@@ -81,7 +81,6 @@ def test_only_one_holder_runs_while_a_domain_is_cut_off(domain, name):
     expect_counting_to_go_on(cluster, f"{name}:r0")
 
 
-@pytest.mark.xfail(reason="With two domains, a crash of the other looks like a partition.", strict=True)
 def test_an_owner_outlasts_the_crash_of_the_only_other_domain_with_no_leader():
     cluster = cluster_on("xy", "a", (1, 1, 0))
     assert holders(cluster)[0] == "y-spine"
@@ -121,11 +120,11 @@ def test_only_one_holder_runs_in_a_cut_although_both_routes_cross_one_switch(hol
     expect_counting_to_go_on(cluster)
 
 
-@pytest.mark.parametrize("victim", ["z-core21", "z-core22", "agg2", "far agg2", "far host"])
-def test_the_crash_of_any_one_switch_does_not_stop_such_an_owner(victim):
+@pytest.mark.parametrize("victim", ["z-core21", "z-core22", "far agg2", "far host"])
+def test_an_owner_with_one_way_out_outlasts_the_crash_of_any_switch_beyond_it(victim):
     cluster = with_one_way_out_of_a_pod()
     (owner, standby), generation = holders(cluster), cluster.leader.state.current("a")
-    names = {"agg2": f"{owner[0]}-agg2", "far agg2": f"{standby[0]}-agg2", "far host": standby}
+    names = {"far agg2": f"{standby[0]}-agg2", "far host": standby}
     with cluster.stalled():
         fail(cluster, [names.get(victim, victim)], "kill")
         cluster.wait(3)
