@@ -1,6 +1,5 @@
 """A standby gets its owner's writes by whichever route works, and does not stand in if it has missed some."""
 
-import math
 from collections import deque
 from itertools import product
 
@@ -391,6 +390,8 @@ def test_no_write_is_lost_if_both_holders_are_paused_and_the_owner_wakes_first(h
     wake(scene, "b")
     if has_other_woken:
         wake(scene, "d")
+    else:
+        fence(scene, "d")  # The arbiter's dial has failed.
     retry(scene)
     send(scene, 10)
     scene.tick_all()
@@ -508,7 +509,7 @@ def test_a_holder_that_was_written_off_takes_the_new_cells_and_its_own_do_not_co
     scene.prepare(second := alone(2, "b", after=[ReplicaSet(("b",), 1, is_short=True)]))
     scene.flip(second)
     scene.run(scene.rng)
-    assert scene.progress(2)["b"].recovered == {COUNT.id}
+    assert scene.progress(2)["b"].recovered == {COUNT.id: 2}
     wake(scene, "d")
     scene.prepare(third := stateful(3, "b", after=[ReplicaSet(("b",), 2)]))
     scene.flip(third)
@@ -639,14 +640,10 @@ def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_missed_write
     if has_missed_writes:
         fence(scene, "d")
         send(scene, 10)
-        wake(scene, "d")
-        retry(scene)
-        scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
-        scene.nodes["b"].take("d", math.inf)
-        scene.nodes["b"].take("c", math.inf)
     cells, copies = scene.nodes["b"].cells(COUNT.id), []
     snapshot = cells.snapshot
     monkeypatch.setattr(cells, "snapshot", lambda: copies.append(1) or snapshot())
+    scene.resume("d")
     scene.prepare(second)
     scene.traffic(0 if has_missed_writes else 5)
     scene.flip(second)

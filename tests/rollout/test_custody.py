@@ -72,6 +72,13 @@ def expect_counting_to_go_on(cluster: Scenario, register: str = REGISTER) -> Non
     assert seen == list(range(1, len(seen) + 1))
 
 
+def expect_shown_counts_to_go_on(cluster: Scenario) -> None:
+    """An owner that is cut off may have counted packets that never left it. Nobody has seen those counts."""
+    cluster.settle()
+    assert all_arrive(cluster)
+    cluster.promises.check_histories(cluster.stored)
+
+
 @pytest.mark.parametrize("seconds", [4, 20, 100])
 def test_cells_outlast_a_pause_of_both_their_holders(seconds):
     cluster = counting_cluster()
@@ -328,7 +335,7 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     cluster.wait(2)
     assert len(cluster.promises.seen[REGISTER]) > counted
     cluster.has_election = True
-    expect_counting_to_go_on(cluster)
+    expect_shown_counts_to_go_on(cluster)
     assert not losses(cluster)
 
 
@@ -446,7 +453,7 @@ def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over():
     assert stop(cluster) == []
     wake(cluster, *between)
     restart_all(cluster)
-    expect_counting_to_go_on(cluster)
+    expect_shown_counts_to_go_on(cluster)
     assert not losses(cluster)
 
 

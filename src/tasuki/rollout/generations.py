@@ -10,8 +10,12 @@ from dataclasses import replace
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
+<<<<<<< HEAD
 from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout import accounts, counters, custody, losses
+=======
+from tasuki.rollout import accounts, buffering, counters, custody, losses
+>>>>>>> protocol
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
@@ -58,6 +62,8 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     if release not in (state.release(deployment.serving), state.next_release(deployment)):
         return True
     if would_abandon_packets(situation, deployment, release):
+        return True
+    if release and buffering.would_overtake(situation, pending):
         return True
     if custody.is_outdated(situation, state.current(deployment.id), pending):
         return True
