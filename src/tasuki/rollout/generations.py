@@ -10,12 +10,8 @@ from dataclasses import replace
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
-<<<<<<< HEAD
 from tasuki.place import TOLERANCE_MBPS
-from tasuki.rollout import accounts, counters, custody, losses
-=======
 from tasuki.rollout import accounts, buffering, counters, custody, losses
->>>>>>> protocol
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
