@@ -9,7 +9,7 @@ Each switch's first config then removed routes that were still open. A node that
 tenants' packets on those links are lost.
 
 That run's record is gone, so it is not proven that this was its cause. Its tenants did delete deployments, and the moment, the reason and the several streams all match.
-The earlier search in the simulator, of 231 cuts, found nothing. With edits and deletions during the cut, and nodes that return one by one, 3 of about 360 seeds lost packets, each by this cause.
+The earlier search in the simulator, of 231 cuts, found nothing. With edits and deletions during the cut, and nodes that return one by one, 3 of about 700 seeds lost packets, each by this cause.
 
 **Fix.** A switch that was out of reach when a generation was closed keeps it, and closes it in order. It did so before only for a deployment that still served with the same banks.
 It still removes the generation if newer routes with other banks run on that switch. No seed has reached that case with the old routes open.

@@ -26,6 +26,9 @@ The first idea was that every switch which ever had the write must be dead. That
 that no living switch may still have them in memory, which blames copies that the leader had already let go. The rule in `tests/simulator/verdicts.py` asks only
 the holders and keepers that the leader named when it reported the loss.
 
+A third mistake showed once terms were built. A branch was dated by its first write, so a recovery that went on from an owner's old, unshown writes looked like a fork.
+A branch is now dated by when it was first shown.
+
 "No loss of one switch, domain or machine" needs a notion of *one*. In a storm any two failures overlap, so the new world runs in episodes, with the fabric
 at rest before each. Half have one failure. Any second failure in an episode counts, even one far from the register, so the rule is lenient there.
 
@@ -50,7 +53,7 @@ Wrong guess: most of a seed's time would be in placement, and could be cached. T
 
 `tests/model` has the rules of terms as they are built, with recovery, holders that are given up, and registers that share a vote. Twenty planted faults are each found.
 
-Exhaustive search ends early: one generation with a return and a restart has 194,000 states, and two generations with a restart have over 300,000. So larger cases are walked at random.
+Exhaustive search ends early: one generation with a return and a restart has about 200,000 states, and two generations with a restart have over 300,000. So larger cases are walked at random.
 Walks that weighed each kind of step alike missed a fault nine steps deep in 3,000 tries, because any node's taking of newer cells drowned the rest. Each walk now weighs every
 node's steps apart, and the four deepest faults start from scripted first steps. A walk is evidence, and no proof.
 

@@ -6,9 +6,10 @@ packet is delivered or its answer is given. `verdicts.py` judges the record, and
 agree on anything.
 """
 
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 LATEST = "latest"
@@ -30,7 +31,8 @@ class Write:
     serial: int
     cell: str
     overwrote: int
-    is_shown: bool = False
+    shown_at: float = math.inf
+    """The moment when it was first shown. Moments put all showings and deaths in order."""
 
     def __repr__(self) -> str:
         return f"write {self.number} (on {self.switch} at {self.at_s:.1f})"
@@ -63,6 +65,7 @@ class Death:
 
     switch: str
     at_s: float
+    moment: int
     writes_before: int
     held: Mapping[str, Write | None]
     failures: int
@@ -90,6 +93,7 @@ class Histories:
     last_made: dict[str, Write] = field(default_factory=dict)
     last_shown: dict[str, Write] = field(default_factory=dict)
     trace: Callable[[str], None] | None = None
+    _moments: Iterator[int] = field(default_factory=itertools.count)
 
     def latest_in(self, cells) -> Write | None:
         number = cells.values.get(LATEST, 0) if cells else 0
@@ -108,7 +112,7 @@ class Histories:
 
     def show(self, write: Write | None) -> None:
         if write:
-            write.is_shown = True
+            write.shown_at = min(write.shown_at, next(self._moments))
             if write.number >= self.last_shown.get(write.register, write).number:
                 self.last_shown[write.register] = write
 
@@ -121,5 +125,6 @@ class Histories:
 
     def note_death(self, switch: str, cells_of: Callable[[str], object], *, is_given_up=False) -> Death:
         held = {register: self.latest_in(cells_of(register)) for register in self.last_made}
-        self.deaths.append(Death(switch, self.now_s, len(self.writes), held, self.failures, is_given_up))
+        when = self.now_s, next(self._moments), len(self.writes)
+        self.deaths.append(Death(switch, *when, held, self.failures, is_given_up))
         return self.deaths[-1]

@@ -113,6 +113,17 @@ def test_a_lone_owners_writes_may_die_with_it_if_that_is_reported(record, is_rep
     assert record.broken() == broken
 
 
+@pytest.mark.parametrize(("was_delivered", "broken"), [(False, set()), (True, {FORK})])
+def test_a_recovery_may_go_on_from_writes_that_were_not_shown_beside_the_lost_ones(
+    record, was_delivered, broken
+):
+    record.run("b", is_delivered=was_delivered)
+    lose_a_lone_owner(record)
+    record.report("b")
+    record.run("b")
+    assert record.broken() == broken
+
+
 def test_one_report_excuses_one_loss(record):
     lose_a_lone_owner(record)
     record.report("b")

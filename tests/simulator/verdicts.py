@@ -1,16 +1,20 @@
 """Judges the record in `histories.py` by what is promised of a register.
 
 1. **One history.** The shown writes, with all that they have met, lie on one line. A second branch is a
-   *fork* if both branches ran at the same time, and else an *undone write*.
+   *fork* if packets showed both branches by turns, and else an *undone write*.
 2. **Order.** Along every branch, each flow's packets come in the order in which they were sent.
 3. An answer has every write that was shown before it was asked for, and cells are never partly old.
 
-One branch may be lost only if all of this holds. A switch that had its last write was killed or given up.
-That was not the only failure since the fabric was at rest, unless the deployment has one copy. The leader
-reported the loss afterwards, and that report excuses no other. No living holder had any of the lost writes.
-And a holder that was given up added nothing to the branch once it was back.
+A branch may be lost only if all of this holds:
+
+- A switch that had its last write was killed or given up, before the other branch was first shown.
+- That was not the only failure since the fabric was at rest, unless the deployment has one copy.
+- The leader reported the loss afterwards, and that report excuses no other.
+- No living holder had any of the lost writes.
+- A holder that was given up added nothing to the branch once it was back.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
@@ -46,7 +50,7 @@ class Judge:
         self._children: defaultdict[Write | None, list[Write]] = defaultdict(list)
         self._last_shown: dict[Write, Write] = {}
         for write in reversed(histories.writes):
-            if write.register == register and (write.is_shown or write in self._last_shown):
+            if write.register == register and (write.shown_at < math.inf or write in self._last_shown):
                 last = self._last_shown.setdefault(write, write)
                 self._children[write.parent].append(write)
                 if write.parent and last.number > self._last_shown.get(write.parent, write.parent).number:
@@ -62,11 +66,12 @@ class Judge:
         for branches in self._children.values():
             by_end = sorted(branches, key=lambda first: self._last_shown[first].number)
             losses += pairwise(by_end)
-        for lost, successor in sorted(losses, key=lambda pair: pair[1].number):
+        for lost, successor in sorted(losses, key=lambda pair: self._last_shown[pair[0]].number):
             last = self._last_shown[lost]
             self._lost.update(self._from(lost))
-            if objection := self._objection(lost, last, successor):
-                is_fork = last.number > successor.number
+            replaced_at = min(write.shown_at for write in self._from(successor))
+            if objection := self._objection(lost, last, replaced_at):
+                is_fork = last.shown_at > replaced_at
                 how = f"{self._register}: {successor} lacks all from {lost} to the shown {last}"
                 yield Verdict(FORK if is_fork else UNDONE, f"{how}, and {objection}")
 
@@ -76,9 +81,9 @@ class Judge:
             yield (write := ahead.pop())
             ahead += self._children.get(write, ())
 
-    def _objection(self, lost: Write, last: Write, successor: Write) -> str | None:
+    def _objection(self, lost: Write, last: Write, replaced_at: float) -> str | None:
         """Says why a branch may not be lost, or else uses up the report of its loss."""
-        before = [death for death in self._histories.deaths if death.writes_before < successor.number]
+        before = [death for death in self._histories.deaths if death.moment < replaced_at]
         deaths = [death for death in before if self._took(death, last)]
         if not deaths:
             return "no switch that had it was killed or given up"
