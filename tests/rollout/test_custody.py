@@ -72,6 +72,13 @@ def expect_counting_to_go_on(cluster: Scenario, register: str = REGISTER) -> Non
     assert seen == list(range(1, len(seen) + 1))
 
 
+def expect_shown_counts_to_go_on(cluster: Scenario) -> None:
+    """An owner that is cut off may have counted packets that never left it. Nobody has seen those counts."""
+    cluster.settle()
+    assert all_arrive(cluster)
+    cluster.promises.check_histories(cluster.stored)
+
+
 @pytest.mark.parametrize("seconds", [4, 20, 100])
 def test_cells_outlast_a_pause_of_both_their_holders(seconds):
     cluster = counting_cluster()
@@ -179,9 +186,8 @@ def test_a_standby_to_which_packets_may_have_turned_hands_its_cells_to_the_next_
     assert cluster.submit("a", "X", entries="other", pps=1001) is None
     cluster.until(lambda: cluster.leader.state.current("a").number != first.number)
     assert holders(cluster) == (owner, standby)
-    actions = [entry.action for entry in cluster.leader.state.current("a").routing.entries[standby]]
-    assert any(isinstance(action, Export) and action.hand_over for action in actions)
     expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
 
 
 @pytest.mark.parametrize("is_leader_stalled", [True, False])
@@ -296,7 +302,9 @@ def move_until_ready(cluster: Scenario) -> set[str]:
     with cluster.stalled():
         cluster.until(
             lambda: all(
-                (progress := cluster.situation.progress(node, pending)) and progress.phase is Phase.READY
+                (progress := cluster.situation.progress(node, pending))
+                and progress.phase is Phase.READY
+                and not progress.is_catching_up
                 for node in pending.routing.entries
             )
         )
@@ -327,7 +335,7 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     cluster.wait(2)
     assert len(cluster.promises.seen[REGISTER]) > counted
     cluster.has_election = True
-    expect_counting_to_go_on(cluster)
+    expect_shown_counts_to_go_on(cluster)
     assert not losses(cluster)
 
 
@@ -445,14 +453,14 @@ def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over():
     assert stop(cluster) == []
     wake(cluster, *between)
     restart_all(cluster)
-    expect_counting_to_go_on(cluster)
+    expect_shown_counts_to_go_on(cluster)
     assert not losses(cluster)
 
 
 def test_a_stop_names_the_registers_of_silent_holders_and_saves_them_when_it_is_repeated():
     cluster = counting_cluster()
     pause(cluster, paused := holders(cluster))
-    assert stop(cluster) == [f"the register {REGISTER} on {paused[0]}"]
+    assert stop(cluster) == [f"the register {REGISTER} on {', '.join(sorted(paused))}"]
     wake(cluster, *paused)
     rest(cluster, 1)
     assert stop(cluster) == []
@@ -473,7 +481,7 @@ def test_cells_that_a_stop_could_not_save_are_still_there_at_the_start():
 def test_the_cells_that_an_interrupted_stop_loses_are_reported():
     cluster = counting_cluster()
     cluster.leader.ask(reconciler.Stop("operator"))
-    while not cluster.leader.state.is_stopped:
+    while not cluster.leader.state.stop:
         cluster.leader.work()
     assert not cluster.leader.state.saved_cells
     cluster.leader = None

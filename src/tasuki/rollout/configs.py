@@ -33,7 +33,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
                     known[name] = _share(fabric, state, release, generation, name)
                 shares[name].append(_with_saved_cells(state, generation, name, known[name]))
     configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
-    starting = [each.id for each in state.deployments.values() if state.lacks_routes(each)]
+    starting = [each.id for each in state.deployments.values() if each.lacks_routes]
     for name, routes in shares.items():
         node = state.node(name)
         deployments = [share.deployment for share in routes] + invited_by[name]
@@ -69,8 +69,9 @@ def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> di
 def _stays_on(state: State, release: Release, generation: Generation, switch: str) -> bool:
     """Say whether a switch is to hold a generation.
 
-    One that was cut off along with an endpoint has gone on taking its packets, which must yet be picked up.
-    So it keeps even a closed generation, unless that would take a bank that nothing has reserved.
+    One that was out of reach when the generation was closed may still carry it. Packets that it has buffered
+    must yet be picked up. And to remove open routes ends the sessions that they share with all other tenants.
+    So it keeps even a closed generation, unless newer routes there need the room for their own banks.
     """
     if switch in generation.fenced:
         return False
@@ -79,8 +80,14 @@ def _stays_on(state: State, release: Release, generation: Generation, switch: st
     if switch not in generation.unheard:
         return False
     serving = state.release(state.deployments[generation.deployment].serving)
-    runs_segments = any(isinstance(entry.action, Run) for entry in generation.routing.entries[switch])
-    return serving is not None and (not runs_segments or serving.build.banks == release.build.banks)
+    if not _runs_segments(generation, switch) or (serving and serving.build.banks == release.build.banks):
+        return True
+    others = (each for each in state.generations_of(generation.deployment) if each.stage is not Stage.CLOSED)
+    return not any(_runs_segments(each, switch) for each in others)
+
+
+def _runs_segments(generation: Generation, switch: str) -> bool:
+    return any(isinstance(entry.action, Run) for entry in generation.routing.entries.get(switch, ()))
 
 
 def _invited(state: State, deployments: Iterable[str]) -> dict[int, frozenset[str]]:
@@ -126,7 +133,7 @@ def _starting_ports(state: State) -> set[tuple[str, int]]:
     """Return the endpoint and the VNI of each port that may be announced although it has no routes."""
     ports: set[tuple[str, int]] = set()
     for deployment in state.deployments.values():
-        is_to_start = deployment.is_starting and deployment.target is not None
+        is_to_start = deployment.is_interrupted and deployment.target is not None
         if is_to_start and (serving := state.release(deployment.serving)):
             ports.update((port.endpoint, port.vni) for port in serving.chain.service.host_ports)
     return ports

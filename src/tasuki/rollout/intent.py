@@ -119,7 +119,7 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
         for serial in (other.target, other.serving if other.paused else None):
             if other.id != deployment and (vni := shared_with(serial)) is not None:
                 raise InputError(f"VNI {vni} of port {ports[vni]} is in use by another deployment.")
-    running = [(each.id, each.serving) for each in filter(state.lacks_routes, state.deployments.values())]
+    running = [(each.id, each.serving) for each in state.deployments.values() if each.lacks_routes]
     for generation in state.generations.values():
         if generation.stage is not Stage.CLOSED:
             running.append((generation.deployment, generation.release))
@@ -194,10 +194,15 @@ def _is_indistinguishable(release: Release, build: Build, placement: Placement) 
 
 
 def _faults(
-    situation: Situation, deployment: Deployment, release: Release, *, after: Release | None
+    situation: Situation,
+    deployment: Deployment,
+    release: Release,
+    *,
+    after: Release | None,
+    is_stored: bool = False,
 ) -> tuple[Reason, ...]:
     others = occupancy_on(situation, release.switches, besides=deployment.id)
-    return gate(situation.fabric, release.chain, release.placement, others, serving=placed(after))
+    return gate(situation.fabric, *release.placed, others, serving=placed(after), is_stored=is_stored)
 
 
 def _forget_versions(state: State, deployment: Deployment) -> None:
@@ -241,7 +246,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
             state.next_serial(),
             edit.restores,
             edit.discarded_writes,
-            warnings=build.lost_cells,
+            warnings=state.target(state.deployments[edit.deployment]).warnings_on_acknowledgement,
         )
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
@@ -305,7 +310,7 @@ def _set_interim(
         (state.release(deployment.serving), interim),
         (interim, state.target(deployment)),
     ):
-        if reasons := _faults(situation, deployment, release, after=before):
+        if reasons := _faults(situation, deployment, release, after=before, is_stored=release is not interim):
             return reasons
     state.releases[interim.serial] = interim
     situation.update_deployment(deployment, interim=interim.serial)
@@ -468,7 +473,7 @@ def _withdraw_leave(before: State, situation: Situation) -> None:
     state = situation.state
     stranded = [reason.message for each in state.generations.values() for reason in each.routing.stranded]
     for deployment in state.deployments.values():
-        if deployment.is_starting:  # Nothing shows yet which of its flows would have no path.
+        if deployment.is_interrupted:  # Nothing shows yet which of its flows would have no path.
             stranded.append(f"{deployment.name} has yet to start again, and may need it.")
     withdrawn = (_on_leave(before) - _on_leave(state)) & state.requested()
     for switch in sorted(withdrawn) if stranded else ():

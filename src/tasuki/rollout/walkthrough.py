@@ -15,6 +15,7 @@ from typing import NamedTuple
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     GENERATIONS,
+    SINGLE_FAILURE,
     TOLERANCE_MBPS,
     Load,
     Occupancy,
@@ -500,7 +501,7 @@ class Walkthrough:
     def _hosts_at_rest(self, deployment: str, release: Release) -> _Hosts:
         """A stuck deployment gets no more copies, unless it is yet to start again on those that it had."""
         known = self._state.deployments[deployment]
-        is_stuck = known.stuck and not self._state.lacks_routes(known)
+        is_stuck = known.stuck and not known.lacks_routes
         return self._hosts(release, self._held(release) if is_stuck else None)
 
     def _is_as_placed(self, release: Release, hosts: _Hosts) -> bool:
@@ -598,7 +599,7 @@ def _has_backups(posture: _Posture) -> bool:
     routes = posture.routes
     if all(route.share for route in routes.routes) or (isinstance(routes, Routing) and routes.stranded):
         return False
-    is_sound = all(warning.code == "backup_capacity" for warning in routes.warnings)
+    is_sound = all(warning.code in ("backup_capacity", SINGLE_FAILURE) for warning in routes.warnings)
     return is_sound and posture.release.chain.service.copies > 1
 
 
