@@ -12,13 +12,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tasuki.forwarding import Deliver, Entry, Forward, Run
-from tasuki.rollout.state import Wait
-
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.control import schema
 from tasuki.errors import ConflictError
+from tasuki.forwarding import Deliver, Entry, Forward, Run
+from tasuki.rollout.state import Wait
 from tests.support.cluster import FABRIC, Rig, body, entries
 from tests.support.programs import samples
 from tests.support.waiting import eventually
@@ -88,5 +87,7 @@ def test_routes_that_were_stored_with_ranks_open_without_them():
     stored = schema.migrated({schema.VERSION_KEY: b"4", "generations/9": msgspec.msgpack.encode(old)})
     new = msgspec.msgpack.decode(stored["generations/9"])
     actions = [Run(1), Run(1, is_resumed=True), Deliver(2), Forward()]
-    assert new["routing"]["entries"]["s"] == msgspec.msgpack.decode(msgspec.msgpack.encode([Entry(each, {}, ()) for each in actions]))
+    assert new["routing"]["entries"]["s"] == msgspec.msgpack.decode(
+        msgspec.msgpack.encode([Entry(each, {}, ()) for each in actions])
+    )
     assert msgspec.convert(new["waits"], list[Wait]) == [Wait("s", 0, 0, Run(1))]

@@ -73,7 +73,9 @@ class LastingWorld(ReturningWorld):
         needless = [packet for packet in lost if self._is_joined(packet)]
         expect(not needless, NO_DROPS, f"{len(needless)} were lost that had a path, such as {needless[:1]}")
         for name in {packet.deployment for packet in lost}:
-            counted = sum(after[name][why] - before[name][why] for why in ("no_path", "switch_failure", "overtaken"))
+            counted = sum(
+                after[name][why] - before[name][why] for why in ("no_path", "switch_failure", "overtaken")
+            )
             missing = sum(packet.deployment == name for packet in lost)
             expect(counted >= missing, NO_DROPS, f"{name} lost {missing}, and {counted} were counted in time")
 

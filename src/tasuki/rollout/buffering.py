@@ -569,7 +569,9 @@ def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], floa
                 every_s = policy.sweep_for_silent_every_s
                 doubtful.add(place)
             else:
-                has_routes_coming = state.pending(generation.deployment) or _is_resumed(situation, generation, group)
+                has_routes_coming = state.pending(generation.deployment) or _is_resumed(
+                    situation, generation, group
+                )
                 every_s = math.inf if has_routes_coming else policy.sweep_every_s
                 if place not in doubtful and _is_in_doubt(situation, generation, group):
                     doubtful.add(place)
