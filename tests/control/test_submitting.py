@@ -21,7 +21,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.inspection import arrays
 from tasuki.control.leader import Leader
-from tasuki.control.p4runtime import notifying, streams
+from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
@@ -274,8 +274,7 @@ async def test_a_streams_watchers_read_on_while_the_tenant_is_over_its_read_rate
     await app.put(PLAIN.keys(route(1, 11)))
     await app.leader.entries.read("app", list_millions)
     assert (await app.http.get(f"{PATH}/entries")).status_code == 429
-    switch = SimpleNamespace(leader=app.leader, found=app.leader.state.named("app"), serving=None)
-    assert await notifying._look(switch, lambda view: view.rows_that_time_out("routes")) == {}
+    assert await switch_of(app).look(lambda view: view.rows_that_time_out("routes")) == {}
 
 
 async def test_a_counter_write_that_a_new_leader_repeats_undoes_no_later_one(app):
@@ -502,7 +501,7 @@ async def test_a_primary_whose_stream_has_ended_with_the_term_is_sent_on_and_not
         switch.context.server.leader = None
     elif end == "its term is lost":
         app.leader.term.abandon("another leads")
-    streams._leave(controller)
+    streams._leave(controller, may_return=False, keeps_listening=False)
     with pytest.raises(GRPCError if end == "none" else UnavailableError):
         await switch.require_primary(p4r.WriteRequest(election_id={"low": 1}))
 

@@ -8,6 +8,8 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError
+from tasuki.forwarding.controller_queue import Message
+from tasuki.forwarding.cpu_port import Origin
 from tasuki.split import ALL_PASSES
 from tests.support import externs
 from tests.support.chains import loaded, split_at_random
@@ -126,41 +128,47 @@ def test_a_chain_of_engines_does_what_the_whole_program_does(seed):
         assert findings_in(sent)[-2:] == QUEUE
     learned = set()
     for name, ring in (each for segment in segments for each in segment.digests.items()):
-        learned |= {(name, tuple(map(int.from_bytes, ring.values_in(record)))) for record in ring.since(0)}
+        learned |= {(name, values) for values in emptied(ring)[0]}
     assert learned == set(whole.state.learned)
 
 
-def test_a_ring_gives_the_newest_digests_once_each_and_reading_takes_none_away():
+def emptied(ring) -> tuple[list[tuple[int, ...]], int]:
+    records, overwritten = ring.empty()
+    messages = (Message("", Origin(), record, widths=ring.widths) for record in records)
+    return [tuple(map(int.from_bytes, message.values())) for message in messages], overwritten
+
+
+def test_a_ring_gives_its_newest_digests_once_and_counts_those_that_it_overwrote():
     program, entries = externs.load(EVERYTHING)
     segment = Segment(program)
     runner, ring = segment.bind(segment.load_bank(entries)), segment.digests[STRANGERS]
     for now_us in range(1, 10_001):
-        runner.process(1, frame(0x1000 + now_us // 2), now_us)
-    addresses = [int.from_bytes(ring.values_in(record)[0]) - 0x1000 for record in ring.since(0)]
-    assert addresses == list(range(5000 - 2048, 5001))
-    assert ring.newest_us() == 10_000 and len(ring.since(9996)) == len(ring.since(9996)) == 3
+        runner.process(1, frame(0x1000 + now_us), now_us)
+    digests, overwritten = emptied(ring)
+    assert [address - 0x1000 for address, _ in digests] == list(range(10_001 - 4096, 10_001))
+    assert (overwritten, ring.has_news, ring.empty()) == (10_000 - 4096, False, ([], 0))
 
 
-@pytest.mark.parametrize("earlier", [1, 4094])
-def test_a_ring_shows_withheld_digests_only_once_they_are_let_out_and_then_as_new(earlier):
+@pytest.mark.parametrize("earlier", [1, 4090, 4094])
+def test_a_ring_gives_withheld_digests_only_once_they_are_let_out(earlier):
     def make(addresses, *, withhold):
         for address in addresses:
             runner.process(1, frame(0x1000 + address), 5)
         return ring.take_new(withhold=withhold)
 
-    def since(after_us):
-        return [int.from_bytes(ring.values_in(record)[0]) - 0x1000 for record in ring.since(after_us)]
+    def given():
+        return [address - 0x1000 for address, _ in emptied(ring)[0]]
 
     program, entries = externs.load(EVERYTHING)
     segment = Segment(program)
     runner, ring = segment.bind(segment.load_bank(entries)), segment.digests[STRANGERS]
     make([0] * earlier, withhold=False)
     first, _, third = (make(each, withhold=True) for each in ([1, 2, 3], [4], [5]))
-    assert (since(0), ring.newest_us()) == ([0], 5)
+    assert (set(given()), ring.has_news) == ({0}, False)
     ring.let_out(first)
-    assert (since(5), since(through_us := ring.newest_us())) == ([1, 2, 3], [])
+    assert (ring.has_news, given(), given()) == (True, [1, 2, 3], [])
     ring.let_out(third)
-    assert since(through_us) == [5]
+    assert given() == [5]
 
 
 @pytest.mark.parametrize("bits", [8, 16, 32, 64])

@@ -80,7 +80,7 @@ def test_each_role_has_its_own_primary_and_only_the_rights_that_it_asked_for():
     arbiter.bid(OLD, bid(5))
     arbiter.bid(NEW, bid(5, "watcher", receives_packet_ins=True))
     arbiter.bid(THIRD, bid(5, "loader", can_push_pipeline=True))
-    assert arbiter.receivers() == [OLD, NEW]
+    assert arbiter.receivers() == {"": OLD, "watcher": NEW}
 
     def setting(role):
         return p4r.SetForwardingPipelineConfigRequest(role=role, election_id={"low": 5})
@@ -96,7 +96,7 @@ def test_a_backup_cannot_take_rights_from_a_primary_that_named_no_role():
     arbiter = Arbiter()
     arbiter.bid(OLD, bid(5))
     arbiter.bid(NEW, bid(1, receives_packet_ins=False))
-    assert arbiter.receivers() == [OLD]
+    assert arbiter.receivers() == {"": OLD}
     arbiter.require_primary(p4r.SetForwardingPipelineConfigRequest(election_id={"low": 5}))
 
 

@@ -17,7 +17,7 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.cluster.etcd import find_etcd
 from tasuki.fabric import dump_fabric
-from tasuki.forwarding.cpu_port import LONGEST_WAIT_S
+from tasuki.forwarding.cpu_port import WAIT_FOR_A_LISTENER_S
 from tasuki.wire.p4runtime import calls, relay
 from tests.p4runtime import test_externs
 from tests.p4runtime.conftest import Switch
@@ -163,7 +163,7 @@ def test_packet_ins_outlast_a_leader_that_fetches_none_for_a_while(switch):
     assert not switch.rig.client.deployment(switch.name).drops
 
 
-def test_so_they_do_a_change_of_leader(switch, tmp_path):
+def test_packet_ins_outlast_a_change_of_leader(switch, tmp_path):
     address = switch.stack.enter_context(connected(tmp_path, switch.name))
     controller, cluster = switch.stack.enter_context(Controller(address)), switch.rig.client.cluster()
     controller.bid(1)
@@ -178,10 +178,10 @@ def test_so_they_do_a_change_of_leader(switch, tmp_path):
     switch.send(frame(9))
     assert next_packet() == frame(9)
     switch.rig.cluster.signal(signal.SIGSTOP, *cluster.orchestrators)
-    time.sleep(LONGEST_WAIT_S)  # Its last fetch has ended by now.
+    time.sleep(WAIT_FOR_A_LISTENER_S)  # Its last fetch has ended by now.
     for mark in range(5):
         switch.host.sendto(datagram(switch.vni, frame(9, mark=mark)), (host, int(port)))
-    time.sleep(2 * LONGEST_WAIT_S)
+    time.sleep(2 * WAIT_FOR_A_LISTENER_S)
     switch.rig.cluster.signal(signal.SIGKILL, cluster.leader)
     switch.rig.cluster.signal(signal.SIGCONT, *cluster.orchestrators.keys() - {cluster.leader})
     assert [next_packet() for _ in range(5)] == [frame(9, mark=mark) for mark in range(5)]
@@ -189,12 +189,7 @@ def test_so_they_do_a_change_of_leader(switch, tmp_path):
     assert next_packet() == frame(9, mark=5)
 
 
-ASKED_BY_NOBODY = pytest.mark.xfail(
-    reason="Only the orchestrator that closed the routes knows their hosts.", strict=False
-)
-
-
-@pytest.mark.parametrize("change", ["of the fabric", pytest.param("of the leader", marks=ASKED_BY_NOBODY)])
+@pytest.mark.parametrize("change", ["of the fabric", "of the leader"])
 def test_a_digest_outlasts_an_edit_and_then_a_change(tmp_path, change):
     named = [{"digest": "stranger_t", "config": {"max_timeout_ns": 10**12, "max_list_size": 2}}]
     with running_rig(tmp_path) as rig, ExitStack() as stack:
@@ -214,7 +209,7 @@ def test_a_digest_outlasts_an_edit_and_then_a_change(tmp_path, change):
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])
-def test_so_do_digests(tmp_path, is_replaced):
+def test_digests_outlast_a_leader_that_is_paused_or_replaced(tmp_path, is_replaced):
     with running_rig(tmp_path) as rig, ExitStack() as stack:
         switch = deployed(rig, stack, entries={"digest_entries": [{"digest": "stranger_t"}]}, **externs.KEYS)
         controller = stack.enter_context(Controller(stack.enter_context(connected(tmp_path, switch.name))))
@@ -235,7 +230,7 @@ def test_so_do_digests(tmp_path, is_replaced):
         rig.cluster.signal(signal.SIGSTOP, *cluster.orchestrators)
         time.sleep(1)  # Its last fetch has ended by now.
         send_from(6)
-        time.sleep(3.5)  # A switch passes over any other digest that is so old.
+        time.sleep(3.5)
         if is_replaced:
             rig.cluster.signal(signal.SIGKILL, cluster.leader)
         else:

@@ -8,17 +8,7 @@ import grpc
 import pytest
 from finsy.proto import p4r
 
-from tasuki.forwarding.cpu_port import (
-    LONGEST_ABSENCE_S,
-    LONGEST_WAIT_S,
-    MOST_PPS,
-    MOST_WAITING,
-    OVER_RATE,
-    UNREAD,
-    ControllerQueue,
-    PacketsIn,
-)
-from tasuki.forwarding.packets import record
+from tasuki.forwarding.cpu_port import UNREAD, WAIT_FOR_A_LISTENER_S
 from tasuki.wire.p4runtime.calls import LARGEST_MESSAGE_BYTES
 from tests.support.p4runtime import CPU_PORT, INSERT, P4INFO_TEXT, PROGRAM, action, document, exact, frame
 from tests.support.waiting import eventually
@@ -101,44 +91,9 @@ def test_packet_ins_that_the_leader_holds_when_a_stream_ends_are_counted(switch)
     with pytest.raises(grpc.RpcError):
         while True:
             received += controller.receive().HasField("packet")
-    time.sleep(LONGEST_WAIT_S + 5)  # The endpoint's queue expires, and counts may be 5 s behind.
+    time.sleep(WAIT_FOR_A_LISTENER_S + 5)  # The endpoint's queue expires, and counts may be 5 s behind.
     deployment = switch.rig.client.deployment(switch.name)
     assert received + sum(deployment.drops.values()) == deployment.delivered
-
-
-def test_a_queue_admits_its_rate_and_counts_the_rest_by_why():
-    def arriving(count):
-        return PacketsIn("flood", record(0, b"frame") * count, count)
-
-    queue = ControllerQueue(now_s := time.monotonic())
-    assert queue.put(arriving(MOST_WAITING + 7), now_s) == {OVER_RATE: 7, UNREAD: 0}
-    assert len(queue.take(10)) == 10
-    assert queue.put(arriving(30), now_s + 20.5 / MOST_PPS) == {OVER_RATE: 10, UNREAD: 10}
-    assert (queue.expire(now_s + 1.001), len(queue)) == (MOST_WAITING - 10, 10)
-
-
-def read_until_an_absence_of(seconds: int) -> ControllerQueue:
-    """Its leader was last heard at 0, and packets have come at the full rate ever since."""
-    queue = ControllerQueue(0)
-    queue.hear_from_leader(0, has_a_reader=True)
-    for step in range(1, 4 * seconds + 1):
-        arriving = PacketsIn("app", record(0, b"frame") * (MOST_PPS // 4), MOST_PPS // 4)
-        assert not any(queue.put(arriving, step / 4).values()) and not queue.expire(step / 4)
-    return queue
-
-
-def test_what_waited_for_a_leader_leaves_its_controller_as_long_to_catch_up():
-    queue = read_until_an_absence_of(10)
-    queue.hear_from_leader(10, has_a_reader=True)
-    queue.hear_from_leader(10.1, has_a_reader=False)
-    assert queue.expire(10.9) == 0
-    assert queue.expire(11) == MOST_PPS // 4
-    queue.expire(21)
-    assert queue.is_idle(21)
-
-
-def test_nothing_waits_for_ever_for_a_leader():
-    assert read_until_an_absence_of(10).expire(LONGEST_ABSENCE_S) == 10 * MOST_PPS
 
 
 def test_a_tenant_reaches_only_its_own_and_only_while_its_token_lasts(rig, new_switch):

@@ -182,7 +182,7 @@ def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_
         entries={"digest_entries": [{"digest": "stranger_t", "config": config}]}, **externs.KEYS
     )
     findings(switch, externs.frame(5))
-    time.sleep(3.2)  # A switch passes over any other digest that is so old.
+    time.sleep(3.2)
     controller = switch.primary()
     findings(switch, externs.frame(6), externs.frame(7))
     assert members_of(controller.receive().digest) == [[b"\5", b"\1"], [b"\6", b"\1"]]

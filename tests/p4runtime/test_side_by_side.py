@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -15,17 +16,19 @@ from finsy.proto import gnmi, p4r
 
 from tasuki import p4
 from tasuki.control.inspection import arrays
-from tasuki.control.p4runtime import batches, notifying, streams
+from tasuki.control.p4runtime import batches, notifying
+from tasuki.control.p4runtime.gathering import Fetched, Gatherer
 from tasuki.control.p4runtime.kinds import Plan
-from tasuki.control.p4runtime.loans import Loans
+from tasuki.control.p4runtime.outbox import Outbox
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.entries import TimedRow
 from tasuki.errors import NotFoundError
+from tasuki.forwarding.controller_queue import Batch, Message
+from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.digests import Digest
 from tasuki.p4runtime.idle import WatchedRow
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
-from tasuki.wire.p4runtime.externs import Digests
 from tasuki.writes import Repeatable, Write
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, members_of, row_colours, turning_on
 from tests.p4runtime.test_leader_changes import deployed
@@ -214,18 +217,6 @@ def test_rates_that_only_the_serving_version_has_can_be_taken_away(new_switch):
     assert row_colours(switch, 1, 1) == [externs.GREEN]
 
 
-def test_a_primary_that_stays_behind_is_waited_for_only_once(monkeypatch):
-    clock_s = [100.0]
-    monkeypatch.setattr(streams, "time", SimpleNamespace(monotonic=lambda: clock_s[0]))
-    slow, fetch = streams.Controller(None), [p4r.StreamMessageResponse()] * streams.MOST_QUEUED
-    slow.offer(fetch)
-    assert slow.is_catching_up
-    clock_s[0] += 1
-    slow._responses.popleft()
-    slow.offer(fetch)
-    assert not slow.is_catching_up
-
-
 def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_at_the_next(tmp_path):
     def batch(value: int) -> tuple:
         return (MODIFY, exact("hosts", 1, action("forward", value))), (MODIFY, cell(value))
@@ -246,19 +237,6 @@ def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_at_the_next(tmp_pat
         assert with_key(controller, "first").write(*batch(1)) == later.result() == ["OK", "OK"]
         row, register = controller.read(exact("hosts", 1), cell(0))
         assert row.action.action.params[0].value == register.data.bitstring
-
-
-async def test_packet_ins_that_one_role_is_passed_over_for_are_counted_once():
-    told, response = asyncio.Queue(), p4r.StreamMessageResponse()
-    loans, (fast, slow, slower) = Loans(told.put), (streams.Controller(None) for _ in range(3))
-    for behind in (slow, slower):
-        behind.offer([response] * streams.MOST_QUEUED)
-    loan = loans.add("loan", 2, [fast, slow, slower])
-    for each in (fast, slow, slower):
-        each.offer([response] * 2, loan)
-    for _ in range(2):
-        loan.note_sent(fast)
-    assert await told.get() == {"loan": 2}
 
 
 def test_the_rest_of_a_batch_that_was_cut_short_does_not_go_to_a_successor(switch):
@@ -289,23 +267,6 @@ def test_a_pipeline_that_was_first_sent_before_its_switch_was_made_is_not_set(sw
     with pytest.raises(grpc.RpcError, match="no longer known"):
         late.set_pipeline()
     assert switch.rig.client.deployment(switch.name).version == 1
-
-
-async def test_a_host_that_an_undo_brings_back_is_not_asked_for_its_old_digests(monkeypatch):
-    asked, host = asyncio.Queue(), notifying._Host("s0", "segment")
-
-    async def fetch_digests(_switch, _segment, after_us, *_):
-        await asked.put(after_us)
-        return await asyncio.Event().wait() if after_us else Digests({}, 77)
-
-    fleet = SimpleNamespace(fetch_digests=fetch_digests)
-    switch = SimpleNamespace(controllers=Controllers(), leader=SimpleNamespace(fleet=fleet))
-    monkeypatch.setattr(notifying._DigestPump, "_gathering_times_us", lambda _: asyncio.sleep(0, {}))
-    pump = notifying._DigestPump(switch, None, asyncio.get_running_loop())
-    for expected in ([0, 77], [77]):
-        pump._fetch_from({host})
-        assert [await asked.get() for _ in expected] == expected
-        pump._fetch_from(set())
 
 
 @pytest.mark.parametrize(("names", "steps"), [("ab", ["begun", "a", "b", "done"]), ("a", ["a", "done"])])
@@ -357,9 +318,9 @@ async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
         steps.append(len(cells))
         return {}
 
-    monkeypatch.setattr(notifying, "_look", lambda *_: asyncio.sleep(0, (dict.fromkeys(range(100)), 0)))
+    switch = SimpleNamespace(look=lambda _: asyncio.sleep(0, (dict.fromkeys(range(100)), 0)))
     monkeypatch.setattr(notifying, "_count_hits", count_hits)
-    await notifying._sweep(None, table, watch, None)
+    await notifying._sweep(switch, table, watch, None)
     assert sum(steps) == 100 and max(steps) * 256 <= 4000
 
 
@@ -370,26 +331,35 @@ async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(mo
 
     rows = {bytes([key]): TimedRow(bytes(60_000), 0) for key in range(100)}
     watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, row: WatchedRow(key, row, 0, 0.0, 0))
-    monkeypatch.setattr(notifying, "_look", lambda _, pick: asyncio.sleep(0, pick(None)))
+    switch = SimpleNamespace(look=lambda pick: asyncio.sleep(0, pick(None)))
     monkeypatch.setattr(notifying, "_timed_rows", lambda *_: (rows, 0))
     monkeypatch.setattr(notifying, "_count_hits", lambda *_: asyncio.sleep(0, {}))
     monkeypatch.setattr(notifying, "_notification", notification)
-    deaf = streams.Controller(None)
-    await notifying._sweep(None, SimpleNamespace(signature=SimpleNamespace(keys=[0])), watch, deaf.offer)
-    assert 0 < sum(response.ByteSize() for response, _ in deaf._responses) < 2 << 20
+    deaf = Outbox(lambda: None)
+    await notifying._sweep(switch, SimpleNamespace(signature=SimpleNamespace(keys=[0])), watch, deaf.offer)
+    assert 0 < sum(entry.response.ByteSize() for entry in deaf._entries) < 2 << 20
 
 
 async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
     async def other_work():
-        while True:
+        while not offered:
             turns.append(len(offered))
             await asyncio.sleep(0)
 
+    async def deliver(parts):
+        offered.extend(parts[0][0])
+
     turns, offered, config = [], [], p4.DigestConfig(max_timeout_ns=1, max_list_size=100)
-    monkeypatch.setattr(notifying, "_look", lambda *_: asyncio.sleep(0, config))
-    pump = notifying._DigestPump(SimpleNamespace(controllers=Controllers()), offered.extend, None)
-    wide = [(bytes([first]), *[b"\1"] * 1000) for first in range(100)]
+    pipeline = SimpleNamespace(digests={1: Digest(1, "wide", "table", "struct", {}, frozenset())})
+    switch = SimpleNamespace(
+        controllers=Controllers(),
+        look=lambda _: asyncio.sleep(0, config),
+        serving_pipeline=lambda: asyncio.sleep(0, pipeline),
+    )
+    monkeypatch.setattr(Gatherer, "_layouts_of", lambda *_: asyncio.sleep(0, [""] * 100))
+    monkeypatch.setattr("tasuki.control.p4runtime.gathering.MOST_DIGESTS_PER_S", math.inf)
+    wide = [Message("table", Origin(), bytes([first]) * 8000, widths=(8,) * 1000) for first in range(100)]
     other = asyncio.create_task(other_work())
-    await pump._send(Digest(1, "wide", "table", "struct", {}, frozenset()), wide)
+    await Gatherer(switch, SimpleNamespace(deliver=deliver)).take(Fetched(), Batch("", [*enumerate(wide, 1)]))
     other.cancel()
-    assert len(offered[0].digest.data) == 100 and turns.count(0) > 5
+    assert len(offered[0].digest.data) == 100 and len(turns) > 3 + 5

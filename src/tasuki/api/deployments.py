@@ -94,6 +94,11 @@ class Deployment(Document):
     """The packets that multicast and cloning added. Each is delivered or dropped like one that entered."""
     delivered: int
     drops: dict[str, int]
+    lost_digests: dict[str, int] = Field(default_factory=dict)
+    """By reason, the digests that some role's primary did not get. Lost packet-ins are among the `drops`."""
+    queued_packet_ins: int = 0
+    queued_digests: int = 0
+    """These two wait on the nodes for a controller at present."""
     stale_counts_s: float | None = None
     """Set if the counts are over 5 s behind: for at least so long, a node that counts has not been heard."""
     register_losses: int

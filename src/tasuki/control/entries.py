@@ -218,6 +218,16 @@ class Entries:
             written = {role: str(each) for role, each in highest.items()}
             self._writer.deployment(deployment).note_election_ids(written)
 
+    def listeners(self, deployment: str) -> frozenset[str]:
+        """Return the roles for which the nodes keep packet-ins and digests."""
+        return self._writer.deployment(deployment).listeners
+
+    def note_listeners(self, deployment: str, roles: frozenset[str]) -> None:
+        """They are stored soon, and by the time that `save` returns."""
+        if roles != self.listeners(deployment):
+            self._writer.deployment(deployment).note_listeners(roles)
+            self._woken.set()
+
     async def save(self, deployment: str) -> None:
         await self._wait(self._writer.deployment(deployment), live=0)
 

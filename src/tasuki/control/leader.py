@@ -21,7 +21,6 @@ from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
-from tasuki.control.former_hosts import FormerHosts
 from tasuki.control.repeats import Compilations, KeptCompilations, SharedAnswers
 from tasuki.control.request import Request, read_request, read_sent_request
 from tasuki.control.saving import Checkpoints, read_cells
@@ -117,7 +116,6 @@ class Leader:
         state: State,
         stored: Mapping[str, bytes],
         *,
-        former_hosts: FormerHosts | None = None,
         absent_controllers: Collection[str] = (),
     ) -> None:
         self.term = term
@@ -142,7 +140,6 @@ class Leader:
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
-        self.former_hosts = former_hosts or FormerHosts()
         self._target_compiler = settings.target_compiler
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
@@ -391,7 +388,6 @@ class Leader:
         await self.term.commit(ledger.changes(before, after))
         self._post(reconciler.Saved())
         self.timings.note_change(before, after)
-        self.former_hosts.note_change(before, after)
         new_serials = itertools.takewhile(lambda serial: serial > before.serial, reversed(after.events))
         for event in map(after.events.__getitem__, sorted(new_serials)):
             log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)

@@ -19,7 +19,7 @@ from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import FabricChangedError, Leader
-from tasuki.control.p4runtime import P4RuntimeServer
+from tasuki.control.p4runtime import P4RuntimeServer, expire_unheard_packet_ins
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.errors import DamagedError, DeposedError, IncompatibleError
@@ -167,7 +167,6 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         solvers.workers,
         state,
         stored,
-        former_hosts=server.former_hosts,
         absent_controllers=absent,
     )
     del stored  # It would keep every record that is compacted later.
@@ -183,6 +182,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         server.leader, server.health = leader, Health(leader, server.store, server.settings)
         tasks.create_task(server.health.run())
         tasks.create_task(forget_counts(leader))
+        tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
 

@@ -13,7 +13,11 @@ TICK_S = 0.05
 
 SHED_EXCESS = "shed_excess"
 """Those of the packets counted as `over_demand` that never entered."""
-NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS)
+DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
+DIGEST_CHANGED, DIGEST_SWITCH_FAILURE = "digest_changed", "digest_switch_failure"
+LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_UNREAD)
+"""These count digests, and not packets."""
+NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS, *LOST_DIGESTS)
 """All other counts in a report are of drops."""
 
 
@@ -236,6 +240,9 @@ class NodeReport:
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
     former_users: Mapping[int, str] = field(default_factory=dict)
     """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
+    queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
+    queued_digests: Mapping[str, int] = field(default_factory=dict)
+    """By deployment, what waits for a controller: packet-ins at an endpoint, and digests at a switch."""
     still_idle: tuple[str, ...] = ()
     """On its way to the leader: the segments whose `idle_counters` are as in the stream's last report."""
 

@@ -133,10 +133,16 @@ class Arbiter:
     def is_primary(self, controller: Hashable) -> bool:
         return controller in self._role_of and self._role_of[controller].primary is controller
 
-    def receivers(self) -> list[Hashable]:
-        """List the primaries that get packet-ins."""
-        roles = [role for role in self._roles.values() if not role.rights or role.rights.receives_packet_ins]
-        return [role.primary for role in roles if role.primary is not None]
+    def role_led_by(self, controller: Hashable) -> str | None:
+        return next((name for name, role in self._roles.items() if role.primary is controller), None)
+
+    def receivers(self) -> dict[str, Hashable]:
+        """Return the primaries that get packet-ins, by role."""
+        return {
+            name: primary
+            for name, role in self._roles.items()
+            if (primary := role.primary) is not None and (not role.rights or role.rights.receives_packet_ins)
+        }
 
     def awaits_sender(self, request: _Request) -> bool:
         """Say whether a request is from a primary whose stream may be on its way back."""

@@ -125,32 +125,25 @@ class DigestLists:
     A deployment's digests share one room for those, and one for what is gathered. It has `sharers` of them.
     """
 
-    def __init__(self, list_ids: Iterator[int], layout: str = "") -> None:
-        self._list_ids, self.layout = list_ids, layout
+    def __init__(self, list_ids: Iterator[int]) -> None:
+        self._list_ids = list_ids
         self.sharers = 1
         self._weight = 1  # of each message, since all are of one size
         self._gathered: dict[Values, float] = {}  # with when each came
         self._sent: dict[int, tuple[float, list[Values]]] = {}  # by list id, with when each was sent
         self._held_back: set[Values] = set()
 
-    @property
-    def is_gathering(self) -> bool:
-        return bool(self._gathered)
-
-    def add(self, values: Values, config: p4.DigestConfig, now_s: float) -> None:
+    def add(self, values: Values, config: p4.DigestConfig, now_s: float) -> bool:
+        """Say whether it is to be sent, as it is unless it repeats another."""
         self._weight = weight_of(values)
         self._expire(config, now_s)
-        if values not in self._held_back:
-            self._gathered.setdefault(values, now_s)
+        if is_new := values not in self._held_back and values not in self._gathered:
+            self._gathered[values] = now_s
+        return is_new
 
     def acknowledge(self, list_id: int) -> None:
         _, messages = self._sent.pop(list_id, (0, []))
         self._held_back.difference_update(messages)
-
-    def forget_sent(self) -> None:
-        """Hold nothing back any longer. What is being gathered stays."""
-        self._sent.clear()
-        self._held_back.clear()
 
     def due_s(self, config: p4.DigestConfig) -> float:
         """Say when the next list is to be sent, unless more messages fill it sooner."""
@@ -158,9 +151,11 @@ class DigestLists:
             return -math.inf
         return next(iter(self._gathered.values()), math.inf) + config.max_timeout_ns * _NANOSECOND_S
 
-    def take_due(self, config: p4.DigestConfig, now_s: float) -> Iterator[tuple[int, list[Values]]]:
-        """Yield each list that is to be sent now, with its id."""
-        while self.due_s(config) <= now_s:
+    def take_due(
+        self, config: p4.DigestConfig, now_s: float, *, at_once: bool = False
+    ) -> Iterator[tuple[int, list[Values]]]:
+        """Yield each list that is to be sent now, with its id. `at_once` leaves nothing gathered."""
+        while self._gathered and (at_once or self.due_s(config) <= now_s):
             list_id, messages = (
                 next(self._list_ids),
                 list(itertools.islice(self._gathered, _list_size(config))),

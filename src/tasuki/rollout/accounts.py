@@ -10,7 +10,7 @@ from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
-from tasuki.forwarding.node import SHED_EXCESS
+from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
@@ -40,6 +40,7 @@ def absorb(
         for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
         _count_lost_strays(state, node, tally.strays)
+        _count_lost_queues(state, tally)
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
@@ -70,6 +71,8 @@ def absorb(
         strays=report.strays,
         former_users=report.former_users,
         heard_s=now_s,
+        queued_packet_ins=report.queued_packet_ins,
+        queued_digests=report.queued_digests,
     )
 
 
@@ -115,6 +118,13 @@ def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -
         add_to_totals(state, NO_DEPLOYMENT, counts={"unknown_vni": sum(unclaimed.values())})
 
 
+def _count_lost_queues(state: State, tally: Tally) -> None:
+    """Count what waited for controllers on a node that is gone, as of its last report."""
+    for reason, queued in ((UNREAD, tally.queued_packet_ins), (DIGEST_SWITCH_FAILURE, tally.queued_digests)):
+        for deployment, waiting in queued.items():
+            add_to_totals(state, deployment, counts={reason: waiting})
+
+
 def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:
     """Return the segments that may be counting. On a switch that was found empty, none can have begun to.
 
@@ -135,7 +145,14 @@ def with_latest_counts(given: State, observed: Observed) -> State:
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
                 kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
                 balances = _with_buffered(tally.balances, report)
-                state.tallies[node] = replace(tally, counts=kept, balances=balances, strays=report.strays)
+                state.tallies[node] = replace(
+                    tally,
+                    counts=kept,
+                    balances=balances,
+                    strays=report.strays,
+                    queued_packet_ins=report.queued_packet_ins,
+                    queued_digests=report.queued_digests,
+                )
     return state
 
 
@@ -172,6 +189,7 @@ def retire_node(state: State, node: str, now_s: float) -> None:
     retire_pipeline(state, node, now_s)
     del state.tallies[node]
     _count_lost_strays(state, node, tally.strays)
+    _count_lost_queues(state, tally)
     for deployment, counts in tally.counts.items():
         add_to_totals(state, deployment, counts=counts)
 

@@ -198,7 +198,12 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
                 counts[name] = in_backup
             else:
                 add_to_totals(state, name, counts=in_backup)
-        state.tallies[node] = replace(state.tallies.get(node, Tally(boot=tally.boot)), counts=counts)
+        state.tallies[node] = replace(
+            state.tallies.get(node, Tally(boot=tally.boot)),
+            counts=counts,
+            queued_packet_ins=tally.queued_packet_ins,
+            queued_digests=tally.queued_digests,
+        )
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         counts_so_far = latest.totals.get(name, Totals()).counts
         state.totals[name] = replace(state.totals.get(name, Totals()), counts=counts_so_far)

@@ -433,6 +433,22 @@ class Tally:
     """When a report of it was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
+    queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
+    queued_digests: Mapping[str, int] = field(default_factory=dict)
+    """By deployment, what waits here for a controller. It is lost if the node restarts."""
+
+
+class Tallies(IndexedTable[str, Tally]):
+    """By node."""
+
+    @cached_property
+    def queues(self) -> Mapping[str, Mapping[str, Tally]]:
+        """By deployment, the nodes on which packet-ins or digests wait for its controllers."""
+        found: dict[str, dict[str, Tally]] = {}
+        for node, tally in self.items():
+            for deployment in tally.queued_packet_ins or tally.queued_digests:
+                found.setdefault(deployment, {})[node] = tally
+        return found
 
 
 @dataclass(frozen=True, slots=True)
@@ -568,7 +584,7 @@ class State:
     hold_downs: dict[str, float] = field(default_factory=dict)
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
-    tallies: IndexedTable[str, Tally] = field(default_factory=IndexedTable)
+    tallies: Tallies = field(default_factory=Tallies)
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)

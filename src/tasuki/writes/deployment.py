@@ -144,6 +144,7 @@ class DeploymentWrites:
         self.forgotten_s = stored.head.forgotten_s
         """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
         self.election_ids = stored.head.election_ids
+        self.listeners = frozenset(stored.head.listeners)
         self.has_mended_keys = stored.head.has_mended_keys or not stored.head.revision
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
@@ -542,6 +543,10 @@ class DeploymentWrites:
         self.election_ids = highest
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
 
+    def note_listeners(self, roles: frozenset[str]) -> None:
+        self.listeners = roles
+        self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
+
     def note_mended_keys(self) -> None:
         self.has_mended_keys = True
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
@@ -604,6 +609,7 @@ class DeploymentWrites:
                 self.election_ids,
                 self.forgotten_s,
                 self.has_mended_keys,
+                tuple(sorted(self.listeners)),
             )
             changes[log.head_key(self.id)] = encode(head)
             self._is_head_stored = True

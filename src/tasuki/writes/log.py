@@ -165,6 +165,8 @@ class Head(msgspec.Struct, frozen=True):
     election_ids: Mapping[str, str] = {}
     forgotten_s: float = 0.0
     has_mended_keys: bool = False
+    listeners: tuple[str, ...] = ()
+    """The roles for which the nodes keep packet-ins and digests."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

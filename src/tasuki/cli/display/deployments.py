@@ -36,7 +36,7 @@ _MEANINGS = {
     "endpoint_overload": "hosts sent faster than their endpoint could read",
     "too_late": "so long on its way that the entries it had begun with were gone",
     "cpu_over_rate": "delivered to the CPU port, but beyond the rate of packet-ins",
-    "cpu_unread": "delivered to the CPU port, but no controller read it in time",
+    "cpu_unread": "delivered to the CPU port, but a controller did not get it",
     "over_demand": "beyond its declared demand, with no capacity to spare",
     "fabric_overload": "shed where it entered, since a switch could not keep up",
 }
@@ -140,6 +140,14 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             f"{shown.entered:,} entered, {shown.replicated:,} replicated, {shown.delivered:,} delivered",
         ),
         ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
+        ("digests lost", ", ".join(f"{count:,} {reason}" for reason, count in shown.lost_digests.items())),
+        (
+            "queued",
+            f"{counted(shown.queued_packet_ins, 'packet-in')} and {counted(shown.queued_digests, 'digest')}"
+            " wait for a controller"
+            if shown.queued_packet_ins or shown.queued_digests
+            else None,
+        ),
         ("counts", plain(_behind(shown.stale_counts_s), "yellow") if shown.stale_counts_s else None),
         (
             "registers",

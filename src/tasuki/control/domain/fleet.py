@@ -23,6 +23,7 @@ from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.forwarding.controller_queue import Batch, Reading
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.wire.channel import Channel, dial
@@ -35,7 +36,6 @@ from tasuki.wire.watchdog import TICK_S, Watchdog
 _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
 _ANSWER_TIMEOUT_S = 10.0
-_FETCH_WAIT_S = 0.5
 _STORM_S = 15.0
 _HANDSHAKE_TIMEOUT_S = 1.5
 _DEAD_INTERVAL_WHEN_DIALLING = 4
@@ -263,36 +263,17 @@ class Fleet:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
         return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
 
-    async def fetch_packets_in(
-        self, endpoint: str, deployment: str, loan: str, held: frozenset[str]
-    ) -> tuple[str, list[tuple[Origin, bytes]]]:
-        """Borrows those that are there. With none, it waits a while for one to come, and gives none.
-
-        If the loan that it gives has another name, that was lent before, and is neither settled nor `held`.
-        """
-        order = externs.PacketInOrder(deployment, _FETCH_WAIT_S, loan, held)
-        return msgspec.json.decode(
-            await self._ask(endpoint, order, _FETCH_WAIT_S), type=tuple[str, list[tuple[Origin, bytes]]]
-        )
-
-    async def leave_packets_in_unread(self, endpoint: str, deployment: str) -> None:
-        await self._ask(endpoint, externs.UnreadOrder(deployment))
-
-    async def settle_packets_in(self, endpoint: str, missed: Mapping[str, int | None]) -> None:
-        await self._ask(endpoint, externs.SettleOrder(missed))
-
-    async def fetch_digests(
+    async def read_queue(
         self,
         node: str,
-        segment: str,
-        after_us: int,
-        gathered_us: Mapping[str, int] | None = None,
-        read_for_us: int = 0,
-    ) -> externs.Digests:
-        """Waits a while for some, and may give none."""
-        query = externs.DigestQuery(segment, after_us, _FETCH_WAIT_S, gathered_us or {}, read_for_us)
-        answer = await self._ask(node, query, _FETCH_WAIT_S)
-        return msgspec.json.decode(answer, type=externs.Digests)
+        deployment: str,
+        listeners: frozenset[str],
+        reading: Reading | None = None,
+        wait_s: float = 0.0,
+    ) -> Batch:
+        """Tell a node which roles listen now, and fetch the next packet-ins or digests of one of them."""
+        order = externs.QueueOrder(deployment, (self._epoch, time.monotonic_ns()), listeners, reading, wait_s)
+        return msgspec.msgpack.decode(await self._ask(node, order, wait_s), type=Batch)
 
     async def capture(
         self, node: str, neighbour: str, *, seconds: float, most_packets: int
@@ -311,7 +292,9 @@ class Fleet:
         connection.answers[number] = asyncio.get_running_loop().create_future()
         connection.channel.send(messages.Ask(number, node, query))
         try:
-            answer = await asyncio.wait_for(connection.answers[number], takes_s + _ANSWER_TIMEOUT_S)
+            # Python 3.11's `wait_for` would swallow a cancellation that comes together with the answer.
+            async with asyncio.timeout(takes_s + _ANSWER_TIMEOUT_S):
+                answer = await connection.answers[number]
         except TimeoutError:
             answer = None
         finally:

@@ -5,7 +5,6 @@ from collections import defaultdict, deque
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.callers import OpenCalls
-from tasuki.control.former_hosts import FormerHosts
 from tasuki.control.health import Health
 from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.http.queues import TenantQueues
@@ -31,7 +30,6 @@ class ServerContext:
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
         self.queues = TenantQueues()
-        self.former_hosts = FormerHosts()
         self.open_calls = OpenCalls()
         self.machines_heard_s: dict[str, float] = {}
 

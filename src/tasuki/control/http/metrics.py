@@ -14,6 +14,7 @@ from prometheus_client.registry import Collector
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from tasuki import api
+from tasuki.forwarding.node import LOST_DIGESTS
 
 _SECONDS_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.5, 1, 2.5, 5, 10, 30)
 _FULLEST_LINKS = 20
@@ -35,6 +36,8 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
         lambda d: d.stale_counts_s or 0,
     ),
     "stranded_pairs": ("Pairs of ports that have no path.", lambda d: len(d.stranded)),
+    "queued_packet_ins": ("Packet-ins that wait for a controller.", lambda d: d.queued_packet_ins),
+    "queued_digests": ("Digests that wait for a controller.", lambda d: d.queued_digests),
 }
 _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "packets_entered": ("Packets that entered the fabric.", lambda d: d.entered),
@@ -134,6 +137,15 @@ def of_deployments(
     for (name, tenant, reason), packets in _from_zero(deployments, drops).items():
         dropped.add_metric((name, tenant, reason), packets)
     yield dropped
+    lost = CounterMetricFamily(
+        "tasuki_deployment_digests_lost",
+        "Digests that a primary missed, by reason.",
+        labels=(*labels, "reason"),
+    )
+    for each in deployments:
+        for reason in LOST_DIGESTS:
+            lost.add_metric((each.name, each.tenant or "", reason), each.lost_digests.get(reason, 0))
+    yield lost
 
 
 def _from_zero(

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Coroutine, Hashable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple, TypeVar
 
 from cachetools import LRUCache
 from finsy.proto import p4r
@@ -18,14 +19,15 @@ from grpclib.exceptions import GRPCError
 from tasuki.control.callers import require_token
 from tasuki.control.http.access import RequestContext
 from tasuki.control.leader import Leader
-from tasuki.control.p4runtime.loans import Loans
 from tasuki.control.pipeline_configs import Config, load_config
+from tasuki.entries import View
 from tasuki.entries.items import encode
-from tasuki.errors import DeposedError, NotFoundError
+from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError
+from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.arbitration import Arbiter
-from tasuki.p4runtime.digests import DigestLists
 from tasuki.p4runtime.idle import IdleWatch
-from tasuki.rollout import Deployment, Release, version_key
+from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.rollout import Deployment, Generation, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
 from tasuki.writes import Repeatable, Written
@@ -33,11 +35,18 @@ from tasuki.writes import Repeatable, Written
 CACHED_PIPELINES_BYTES = 192 << 20
 RETURN_WITHIN_S = 35.0
 """For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
-_OTHER_ROLES_WITHIN_S = 5.0
-"""Relays give a silent leader up, and find the next, within this time of each other."""
+PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 _POLL_S = 0.01
 STALL_S = 2.0
 """A leader that has stood still for so long, or kept a probe waiting, may have been given up by a relay."""
+
+
+Found = TypeVar("Found")
+
+
+class Host(NamedTuple):
+    switch: str
+    segment: str
 
 
 class Pipelines:
@@ -63,21 +72,17 @@ class Pipelines:
 class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
-    `digest_lists` are by the digest's id, `idle_watches` by the table's name, and `loans` by endpoint. The
-    primaries that the arbiter has inherited are waited for until `inherited_until_s`, and those that have
-    been cut off since until `awaited_until_s`.
+    `idle_watches` are by the table's name. The primaries that the arbiter has inherited are waited for until
+    `inherited_until_s`, and those that have been cut off since until `awaited_until_s`.
     """
 
     arbiter: Arbiter = field(default_factory=Arbiter)
     streams: dict[str, Hashable] = field(default_factory=dict)
     cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    digest_lists: dict[int, DigestLists] = field(default_factory=dict)
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
-    loans: dict[str, Loans] = field(default_factory=dict)
     inherited_until_s: float = 0.0
     awaited_until_s: float = 0.0
-    has_inherited: bool = False
     _changes: set[asyncio.Event] = field(default_factory=set)
     _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = field(
         default_factory=weakref.WeakValueDictionary
@@ -86,7 +91,6 @@ class Controllers:
     _stalled_s: float | None = None
     _shared: asyncio.Task[None] | None = None
     _sharers: int = 0
-    _others_due_s: float = 0.0
 
     async def share(self, work: Callable[[], Coroutine[None, None, None]]) -> None:
         """Run `work` once for all the streams that wait here, and until the last of them has ended.
@@ -121,24 +125,6 @@ class Controllers:
         """Say whether streams that end now may have been ended by their relays, and not their controllers."""
         self.note_awake(now_s)
         return self._stalled_s is not None and now_s - self._stalled_s < STALL_S
-
-    async def outlast_doubt(self) -> None:
-        """After a stall, wait until the streams that their relays have given up have ended.
-
-        What was fetched for those would be lost.
-        """
-        while self.were_cut_off(time.monotonic()):  # noqa: ASYNC110
-            await asyncio.sleep(_POLL_S)
-
-    def note_return(self, now_s: float) -> None:
-        """Note that a primary which was awaited is back."""
-        is_awaited_until_s = max(self.inherited_until_s, self.awaited_until_s)
-        self._others_due_s = min(now_s + _OTHER_ROLES_WITHIN_S, is_awaited_until_s)
-
-    async def wait_for_other_roles(self) -> None:
-        """What is fetched goes only to the primaries that are there, and they come back one by one."""
-        while time.monotonic() < self._others_due_s and self.arbiter.awaited_ids():  # noqa: ASYNC110
-            await asyncio.sleep(_POLL_S)
 
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:
@@ -195,6 +181,41 @@ class Switch:
         latest = self.leader.state.release(self.deployment.target)
         left_out = tables_left_out(latest.chain.warnings if latest else ())
         return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant, left_out)
+
+    async def serving_pipeline(self) -> Pipeline:
+        """A later version than the one that serves makes no digests, and ages no rows."""
+        return (await self.config(self.serving.version if self.serving else None)).pipeline
+
+    async def pipeline_of(self, origin: Origin) -> Pipeline:
+        """Return that of some routes, which an edit may have made newer or older than the one that serves."""
+        state = self.leader.state
+        generations = state.generations.by_deployment.get(self.found.id, ())
+        release = next(
+            (state.release(each.release) for each in generations if each.number == origin.generation), None
+        )
+        version = release.version if release else origin.version
+        if version_key(self.found.id, version) not in state.versions:
+            version = (self.serving or state.target(self.deployment)).version
+        return (await self.config(version)).pipeline
+
+    async def look(self, pick: Callable[[View], Found]) -> Found:
+        """Read the entries that packets meet. The tenant's read rate must not delay or end its stream."""
+        while True:
+            serving = self.serving
+            try:
+                return (
+                    await self.leader.entries.read(self.found.name, pick, of=serving, is_charged=False)
+                ).found
+            except UnavailableError:
+                if self.serving == serving:
+                    raise
+
+    def hosts_in(self, generation: Generation, is_wanted: Callable[[str], bool]) -> Iterator[Host]:
+        """Find the copies that a generation's packets may meet, of the segments that have a wanted table."""
+        release = self.leader.state.release(generation.release)
+        for segment, copies in zip(release.chain.segments if release else (), generation.hosts, strict=False):
+            if any(is_wanted(table.name) for table in segment.needs.tables):
+                yield from (Host(copy, segment.id) for copy in copies if copy in generation.routing.lasting)
 
     @staticmethod
     def repeatable(

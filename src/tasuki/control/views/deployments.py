@@ -8,6 +8,7 @@ from tasuki import api
 from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Reason
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
+from tasuki.forwarding.node import LOST_DIGESTS
 from tasuki.place import SINGLE_FAILURE
 from tasuki.rollout import (
     Damage,
@@ -73,6 +74,7 @@ def deployment(
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
     packets = counts.get(shown.id, Counter())
+    queues = state.tallies.queues.get(shown.id, {}).values()
     is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
@@ -100,6 +102,9 @@ def deployment(
         replicated=packets["replicated"],
         delivered=packets["delivered"],
         drops=_dropped(packets),
+        lost_digests={reason: packets[reason] for reason in LOST_DIGESTS if packets[reason]},
+        queued_packet_ins=sum(tally.queued_packet_ins.get(shown.id, 0) for tally in queues),
+        queued_digests=sum(tally.queued_digests.get(shown.id, 0) for tally in queues),
         stale_counts_s=stale_counts_s(situation, shown.id, deaf_s),
         register_losses=state.totals.get(shown.id, Totals()).register_losses,
         stranded=reasons(current.routing.stranded if current else ()),

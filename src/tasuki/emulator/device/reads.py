@@ -23,9 +23,6 @@ from tasuki.wire.p4runtime.schema import Schema
 View = TypeVar("View")
 
 _MOST_CAPTURED_PACKETS = 50_000
-_DIGEST_POLL_S = 0.01
-_OLDEST_DIGEST_US = 3_000_000
-"""What is older would mislead a controller that has just come."""
 
 
 async def schema(device: Device) -> Schema:
@@ -61,8 +58,6 @@ async def answer(device: Device, query: Query) -> bytes:
             return externs.pack(await _next_page(device, query))
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
-        case externs.DigestQuery():
-            return msgspec.json.encode(await _digests(device, query))
         case externs.RestoreOrder(register, generation, page):
             device.node.restore_cells(register, generation, page)
             return b""
@@ -80,23 +75,8 @@ async def answer(device: Device, query: Query) -> bytes:
             return b""
         case externs.SampleOrder(deployment, goes_on):
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
-        case externs.PacketInOrder() | externs.UnreadOrder() | externs.SettleOrder():
-            return await _packets_in(device, query)
-
-
-async def _packets_in(
-    device: Device, order: externs.PacketInOrder | externs.UnreadOrder | externs.SettleOrder
-) -> bytes:
-    match order:
-        case externs.PacketInOrder(deployment, wait_s, loan, held):
-            ports = device.node.cpu_ports
-            lent = ports.lend_again(deployment, held) or (loan, await ports.fetch(deployment, wait_s, loan))
-            return msgspec.json.encode(lent)
-        case externs.UnreadOrder(deployment):
-            device.node.cpu_ports.note_unread(deployment)
-        case externs.SettleOrder(missed):
-            device.node.cpu_ports.settle(missed)
-    return b""
+        case externs.QueueOrder():
+            return externs.pack(await device.node.cpu_ports.carry_out(query))
 
 
 async def _counters(
@@ -150,28 +130,6 @@ def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
         is_clearing = not value and stop - start > 1
         indexes = cells.nonzero(start, stop) if is_clearing else range(start, stop)
         cells.apply(cells.records_for(indexes, value))
-
-
-async def _digests(device: Device, query: externs.DigestQuery) -> externs.Digests:
-    """The rings are polled, so that a packet which makes a digest never has to wake Python."""
-    rings, now_us = device.tables.segment(query.segment).engine.digests, time.monotonic_ns() // 1000
-    is_another_clock = query.after_us > now_us
-    asked_us = 0 if is_another_clock else query.after_us
-    unasked_since_us = max([now_us - query.read_for_us, *(ring.asked_us for ring in rings.values())])
-    oldest_us = unasked_since_us - _OLDEST_DIGEST_US
-    for ring in rings.values() if asked_us else ():
-        ring.asked_us = now_us
-    after_us = {name: max(asked_us, oldest_us - query.gathered_us.get(name, 0)) for name in rings}
-    deadline_s = time.monotonic() + query.wait_s
-    while all(ring.newest_us() <= after_us[name] for name, ring in rings.items()):
-        if time.monotonic() >= deadline_s:
-            return externs.Digests({}, max(asked_us, oldest_us))
-        await asyncio.sleep(_DIGEST_POLL_S)
-    with device.node.reading_digests():
-        records = {name: ring.since(after_us[name]) for name, ring in rings.items()}
-        through_us = max(asked_us, oldest_us, *(ring.newest_us() for ring in rings.values()))
-    by_table = {name: [rings[name].values_in(record) for record in each] for name, each in records.items()}
-    return externs.Digests(by_table, through_us)
 
 
 async def _capture(device: Device, query: externs.CaptureQuery) -> list[CapturedPacket]:

@@ -18,6 +18,7 @@ import structlog
 
 from tasuki.emulator import engine
 from tasuki.emulator.device.compiling import BackgroundCompiler
+from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
@@ -74,6 +75,7 @@ class Device:
             may_batch=not exact_timing,
         )
         self.replicas = Replicas(self.node)
+        self._digests = DigestCollector(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
         secret = directory.keyring.keys.secrets[0]
@@ -142,6 +144,8 @@ class Device:
             has_left=self.node.has_left,
             strays=self.node.strays(),
             former_users=self.node.former_users(),
+            queued_packet_ins={} if self._model else self.node.cpu_ports.queued(),
+            queued_digests=self.node.cpu_ports.queued() if self._model else {},
         )
 
     def _progress(self) -> dict[int, Progress]:
@@ -198,6 +202,7 @@ class Device:
             self.replicas.keep_only(each for number, each in before.items() if routes.get(number) is each)
             with self.node.exclusive():
                 apply_routes(self.node, change, before, routes)
+            self._digests.follow(routes, tables)
             self._drop_cleared_counts(change.commits)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
@@ -243,10 +248,12 @@ class Device:
         for pending in (self._outage, self._next_look):
             if pending is not None:
                 pending.cancel()
+        self._digests.close()
         self.node.close()
 
     def _empty(self) -> None:
         self.node.take_down()
+        self._digests.follow({}, self.tables)
         self.replicas.keep_only(())
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
         self.reporter.state_changed()

@@ -106,7 +106,7 @@ class Node:
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
-        self.cpu_ports = CpuPorts(self._count_unfetched)
+        self.cpu_ports = CpuPorts(self._count_unfetched, on_traffic)
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
         self._senders_in_force: tuple[SenderRule, ...] = ()
@@ -155,7 +155,6 @@ class Node:
                 pending.cancel()
         with self._locked():
             self._links.close()
-            self.cpu_ports.close()
             self._grown.close()
             if self._hosts:
                 self._hosts.close()
@@ -244,6 +243,7 @@ class Node:
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
+        self.cpu_ports.forget(deployment)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Says who may send on which VNIs. Raises InputError if the rules cannot be followed here."""
@@ -535,7 +535,7 @@ class Node:
         elif isinstance(notice, Rewritten):
             self._grown.remember(notice)
         elif isinstance(notice, PacketsIn):
-            self.cpu_ports.put(notice)
+            self.cpu_ports.put_packets(notice)
         elif self._hosts:
             self._hosts.send(notice)
 

@@ -1,70 +1,81 @@
-"""An endpoint's side towards tenants' controllers: their packet-ins, until the leader has passed them on.
+"""A node's side towards tenants' controllers: each deployment's queue of packet-ins or digests.
 
-It also remembers how far each controller's packet-outs have come, since a new leader may send some again.
+An endpoint also remembers how far each controller's packet-outs have come, since a new leader may send some
+again.
 """
 
 import asyncio
 import contextlib
+import secrets
 import time
 import weakref
-from collections.abc import Callable, Container, Mapping
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import replace
 
 from cachetools import LRUCache
 
-from tasuki.forwarding.cpu_port import (
-    LONGEST_LOAN_S,
-    LONGEST_WAIT_S,
-    UNREAD,
-    ControllerQueue,
-    Origin,
-    PacketsIn,
-)
+from tasuki.forwarding.controller_queue import PACKET_IN, Batch, ControllerQueue, Message
+from tasuki.forwarding.cpu_port import OVER_RATE, WAIT_FOR_A_LISTENER_S, PacketsIn, RateLimit
+from tasuki.forwarding.packets import split_records
+from tasuki.wire.p4runtime.externs import QueueOrder
 
-_MOST_IN_A_FETCH = 256
-_UNREAD_AFTER_S = 5.0
-"""A loan that has been renewed for so long is held up by a controller that does not read."""
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
-_EXPIRE_EVERY_S = LONGEST_WAIT_S / 4
-
-
-@dataclass(slots=True)
-class _Loan:
-    """Packet-ins that the leader has fetched. Silence counts only while this process runs.
-
-    `renewed_s` is for how long a leader has been there and has held them.
-    """
-
-    deployment: str
-    frames: list[tuple[Origin, bytes]]
-    silent_s: float = 0.0
-    renewed_s: float = 0.0
 
 
 class CpuPorts:
-    """`count_drops` is given a deployment, a reason and a number of packets."""
+    """`count` is given a deployment, a reason and a number lost. `on_change` is told that a report is due."""
 
-    def __init__(self, count_drops: Callable[[str, str, int], None]) -> None:
-        self._count_drops = count_drops
-        self._queues: dict[str, ControllerQueue] = {}
-        self._loans: dict[str, _Loan] = {}
+    def __init__(self, count: Callable[[str, str, int], None], on_change: Callable[[], None]) -> None:
+        self._count, self._on_change = count, on_change
+        self._queues = defaultdict[str, ControllerQueue](lambda: ControllerQueue(secrets.token_hex(8)))
+        self._rates = defaultdict[str, RateLimit](RateLimit)
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
         self._next_numbers: LRUCache[str, LRUCache[str, int]] = LRUCache(_MOST_DEPLOYMENTS)
-        self._next_expiry: asyncio.TimerHandle | None = None
 
-    def close(self) -> None:
-        if self._next_expiry:
-            self._next_expiry.cancel()
+    def queued(self) -> dict[str, int]:
+        return {deployment: len(queue) for deployment, queue in self._queues.items() if queue}
 
-    def put(self, packets: PacketsIn) -> None:
-        deployment, now_s = packets.deployment, time.monotonic()
-        queue = self._queues.setdefault(deployment, ControllerQueue(now_s))
-        for reason, dropped in queue.put(packets, now_s).items():
-            if dropped:
-                self._count_drops(deployment, reason, dropped)
+    def forget(self, deployment: str) -> None:
+        self._queues.pop(deployment, None)
+        self._rates.pop(deployment, None)
+
+    def put_packets(self, packets: PacketsIn) -> None:
+        within_rate = self._rates[packets.deployment].admit(packets.count, time.monotonic())
+        frames = zip(range(within_rate), split_records(packets.records), strict=False)
+        messages = [Message(PACKET_IN, packets.origin, bytes(frame)) for _, (_, frame) in frames]
+        self.put(packets.deployment, messages, lost={OVER_RATE: packets.count - within_rate})
+
+    def put(self, deployment: str, messages: Iterable[Message], *, lost: Mapping[str, int]) -> None:
+        """`lost` has, by reason, those that never got as far as the queue."""
+        queue = self._queues[deployment]
+        queue.put(messages, time.monotonic())
+        self._book(deployment, {**lost, **queue.take_losses()})
+        self._on_change()
         if arrival := self._arrivals.pop(deployment, None):
             arrival.set()
-        self._expire_later()
+
+    async def carry_out(self, order: QueueOrder) -> Batch:
+        """With nothing to give, it answers as soon as a message comes, or once the order's wait is over.
+
+        An order that has waited takes nothing, since the stream that it was for may have ended meanwhile.
+        """
+        queue = self._queues[order.deployment]
+        waiting_before = len(queue)
+        queue.set_listeners(order.listeners, order.stamp)
+        queue.expire_packet_ins(time.monotonic() - WAIT_FOR_A_LISTENER_S)
+        batch = queue.read(order.reading, order.stamp) if order.reading else Batch(queue.name)
+        self._book(order.deployment, queue.take_losses())
+        if len(queue) != waiting_before:
+            self._on_change()
+        if batch.messages or not order.wait_s:
+            return batch
+        arrival = self._arrivals.setdefault(order.deployment, asyncio.Event())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(order.wait_s):
+                await arrival.wait()
+            return replace(batch, is_last=False)
+        return batch
 
     def enter_once(
         self, deployment: str, sender: str, frames: Mapping[int, bytes], enter: Callable[[list[bytes]], None]
@@ -76,71 +87,7 @@ class CpuPorts:
             enter(fresh)
             next_numbers[sender] = max(frames) + 1
 
-    def lend_again(
-        self, deployment: str, held: Container[str]
-    ) -> tuple[str, list[tuple[Origin, bytes]]] | None:
-        """Return the name and the frames of the oldest open loan that the leader does not hold."""
-        for name, loan in list(self._loans.items()):
-            if loan.deployment != deployment or name in held:
-                continue
-            if loan.renewed_s >= _UNREAD_AFTER_S:
-                self.settle({name: len(loan.frames)})
-                continue
-            loan.silent_s = loan.renewed_s = 0.0
-            self._note_reader(deployment)
-            return name, loan.frames
-        return None
-
-    async def fetch(self, deployment: str, wait_s: float, loan: str) -> list[tuple[Origin, bytes]]:
-        """Lend the oldest frames. If none is there, return none as soon as one comes, or after `wait_s`.
-
-        A fetch that has waited takes nothing, since the stream that it was for may have ended meanwhile.
-        """
-        if queue := self._note_reader(deployment):
-            frames = queue.take(_MOST_IN_A_FETCH)
-            self._loans[loan] = _Loan(deployment, frames)
-            return frames
-        arrival = self._arrivals.setdefault(deployment, asyncio.Event())
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(arrival.wait(), wait_s)
-        return []
-
-    def note_unread(self, deployment: str) -> None:
-        """The leader is there, and fetches nothing for want of a controller that reads."""
-        if deployment in self._queues:
-            self._queues[deployment].hear_from_leader(time.monotonic(), has_a_reader=False)
-
-    def settle(self, missed: Mapping[str, int | None]) -> None:
-        """Count what controllers have missed of each loan, once. None renews a loan."""
-        for name in missed.keys() & self._loans.keys():
-            if (packets := missed[name]) is None:
-                loan = self._loans[name]
-                loan.renewed_s, loan.silent_s = loan.renewed_s + min(loan.silent_s, LONGEST_WAIT_S), 0.0
-                continue
-            loan = self._loans.pop(name)
-            if packets:
-                self._count_drops(loan.deployment, UNREAD, packets)
-
-    def _note_reader(self, deployment: str) -> ControllerQueue:
-        queue = self._queues.setdefault(deployment, ControllerQueue(now_s := time.monotonic()))
-        queue.hear_from_leader(now_s, has_a_reader=True)
-        self._expire_later()
-        return queue
-
-    def _expire_later(self) -> None:
-        if (self._queues or self._loans) and not self._next_expiry:
-            self._next_expiry = asyncio.get_running_loop().call_later(_EXPIRE_EVERY_S, self._expire)
-
-    def _expire(self) -> None:
-        self._next_expiry, now_s = None, time.monotonic()
-        for deployment, queue in list(self._queues.items()):
-            if dropped := queue.expire(now_s):
-                self._count_drops(deployment, UNREAD, dropped)
-            if queue.is_idle(now_s):
-                del self._queues[deployment]
-        awaited = {deployment for deployment, queue in self._queues.items() if queue.has_a_reader(now_s)}
-        for name, loan in list(self._loans.items()):
-            loan.silent_s += _EXPIRE_EVERY_S
-            if loan.silent_s >= LONGEST_LOAN_S and loan.deployment not in awaited:
-                self.settle({name: len(loan.frames)})
-        self._expire_later()
+    def _book(self, deployment: str, losses: Mapping[str, int]) -> None:
+        for reason, lost in losses.items():
+            if lost:
+                self._count(deployment, reason, lost)

@@ -41,7 +41,7 @@ from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Build, Deployment, Release, Stage, State
+from tasuki.rollout.state import Build, Deployment, Release, Stage, State, Tallies
 from tasuki.rollout.tenancy import OPERATOR
 from tasuki.rollout.upkeep import wanted_moves
 from tasuki.rollout.walkthrough import Walkthrough, unfinished
@@ -187,7 +187,7 @@ def _foretell(
 
 def _for_a_worker(situation: Situation) -> State:
     """Return a state that names its fabric, and lacks what no trial reads."""
-    state = replace(situation.state, events=IndexedTable(), receipts={}, tallies=IndexedTable(), totals={})
+    state = replace(situation.state, events=IndexedTable(), receipts={}, tallies=Tallies(), totals={})
     state.carried_out = IndexedTable()
     state.set_topology(changes.topology_of(situation))
     return state

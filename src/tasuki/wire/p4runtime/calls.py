@@ -1,7 +1,6 @@
 """gRPC as tenants' controllers reach it. Messages stay bytes here, so that a relay need not open them."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Iterable
 from functools import lru_cache, partial
 from typing import Any, TypeVar, cast
@@ -31,9 +30,7 @@ HIGHEST_ELECTION_ID = "tasuki-highest-election-id"
 """On a stream that is resumed: the election id of the last primary that it had been told of."""
 FIRST_PACKET = "tasuki-first-packet"
 """A relay's name for a stream, and the number of the first packet-out that it sends."""
-WAS_PRIMARY = "tasuki-was-primary"
-"""On a stream that is resumed, if its controller was last told that it is the primary."""
-_CONFIRMATION, _ANNOUNCEMENT = "tasuki/next-packet", "tasuki/loan"
+_CONFIRMATION = "tasuki/next-packet"
 
 DEFAULT_DEVICE_ID = 1
 LARGEST_MESSAGE_BYTES = 64 << 20
@@ -250,23 +247,6 @@ def confirmation(next_packet: int) -> p4r.StreamMessageResponse:
 def confirmed_in(response: p4r.StreamMessageResponse) -> int | None:
     """Return the number in a `confirmation`, or None of any other message."""
     return int(response.other.value) if response.other.type_url == _CONFIRMATION else None
-
-
-def loan_name(endpoint: str, epoch: int) -> str:
-    """Name a new loan of packet-ins. Of one endpoint's names, a later one sorts after an earlier."""
-    return f"{endpoint} {epoch:016x}{time.monotonic_ns():016x}"
-
-
-def announcement(loan: str) -> p4r.StreamMessageResponse:
-    """Return the message that tells a relay that the next packet-ins are a loan's, from its first on."""
-    response = p4r.StreamMessageResponse()
-    response.other.type_url, response.other.value = _ANNOUNCEMENT, loan.encode()
-    return response
-
-
-def announced_in(response: p4r.StreamMessageResponse) -> bytes | None:
-    """Return the name in an `announcement`, or None of any other message."""
-    return response.other.value if response.other.type_url == _ANNOUNCEMENT else None
 
 
 def first_of(errors: BaseExceptionGroup[Any]) -> BaseException:

@@ -12,6 +12,7 @@ from google.protobuf import any_pb2
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule
+from tasuki.forwarding.controller_queue import Reading, Stamp
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.wire.directory import NodeAddresses
 
@@ -171,27 +172,6 @@ class OwnerQuery(_Query, frozen=True):
     stop: int
 
 
-class DigestQuery(_Query, frozen=True):
-    """Answered with `Digests`, as soon as a segment has made any after a time on its switch's clock.
-
-    Old ones are passed over. Those of a table that is `gathered_us` for a list may be older by that much.
-    A controller has been there for `read_for_us`. Within that, time in which no leader asked does not count.
-    """
-
-    segment: str
-    after_us: int
-    wait_s: float
-    gathered_us: Mapping[str, int] = {}
-    read_for_us: int = 0
-
-
-class Digests(msgspec.Struct, frozen=True):
-    """Each digest's distinct messages, by its table's name. Ask next for those after `through_us`."""
-
-    by_table: dict[str, list[tuple[bytes, ...]]]
-    through_us: int
-
-
 class Fill(NamedTuple):
     """Gives the cells from `start` up to `stop` a value, which is in hex."""
 
@@ -243,28 +223,17 @@ class SampleOrder(_Query, frozen=True):
     goes_on: bool
 
 
-class PacketInOrder(_Query, frozen=True):
-    """Borrows the frames that have left by a deployment's CPU port, as soon as there are any.
+class QueueOrder(_Query, frozen=True):
+    """Says which roles listen to a deployment's packet-ins and digests, and how far one of them has read.
 
-    The answer has the loan's name and its frames. An open loan that is not `held` is lent again first.
+    The answer is that role's next `Batch`, for which the node waits up to `wait_s`.
     """
 
     deployment: str
-    wait_s: float
-    loan: str
-    held: frozenset[str] = frozenset()
-
-
-class UnreadOrder(_Query, frozen=True):
-    """Says that no controller reads a deployment's packet-ins, until they are next fetched."""
-
-    deployment: str
-
-
-class SettleOrder(_Query, frozen=True):
-    """Says how many packet-ins of each loan a controller has missed, or None while some still wait."""
-
-    missed: Mapping[str, int | None]
+    stamp: Stamp
+    listeners: frozenset[str]
+    reading: Reading | None = None
+    wait_s: float = 0.0
 
 
 class RecableOrder(_Query, frozen=True):
@@ -282,13 +251,11 @@ Order = (
     | RestoreOrder
     | SampleOrder
     | PacketOutOrder
-    | PacketInOrder
-    | UnreadOrder
-    | SettleOrder
+    | QueueOrder
 )
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
-Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | DigestQuery | Order
+Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | Order
 
 Counters = Mapping[str, Mapping[int, tuple[int, int]]]
 """The nonzero (packets, bytes) cells of a segment, by array and index."""

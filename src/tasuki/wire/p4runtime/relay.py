@@ -4,7 +4,7 @@ A call whose outcome is unknown is made again under the same idempotency key, so
 stream is opened again with its last bid, and with the election id of the last primary it knew of, so a
 backup that reaches the new leader first is still a backup. Calls wait until the streams are back, since a
 write from a controller that has not yet bid would be refused. Packet-outs are kept until a leader confirms
-them, and are sent again to the next one. Packet-ins that the next one sends again are passed over.
+them, and are sent again to the next one. For packet-ins and digests, see `parcels`.
 
 A leader keeps the place of a primary whose stream ends with its relay's connection, since that may have been
 cut. So when a controller has really left, its relay ends the streams first, and the connection after them.
@@ -16,11 +16,10 @@ import secrets
 import ssl
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from cachetools import LRUCache
 from finsy.proto import p4r
 from grpclib.client import Stream
 from grpclib.const import Status
@@ -29,8 +28,9 @@ from grpclib.exceptions import GRPCError
 from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.p4runtime.arbitration import election_id_of
 from tasuki.wire.directory import Address
-from tasuki.wire.p4runtime import calls, service
+from tasuki.wire.p4runtime import calls, parcels, service
 from tasuki.wire.p4runtime.calls import Call
+from tasuki.wire.p4runtime.parcels import Positions
 from tasuki.wire.p4runtime.service import Method
 from tasuki.wire.p4runtime.subscriptions import Subscription
 from tasuki.wire.peers import require_listener
@@ -43,7 +43,6 @@ TAKE_LEAVE_WITHIN_S = 1.0
 _RETRY_AFTER_S = 0.1
 _MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
 _LONGEST_UNREAD_S = 2.0
-_REMEMBERED_ENDPOINTS = 64
 
 Metadata = Mapping[str, str]
 
@@ -103,15 +102,17 @@ class _Session:
 
     `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before those.
     `unread_since_s` is set while a message waits for the controller to read those before it.
-    `packets_had` has, by endpoint, the latest loan and how many of its packet-ins it has been given.
-    `packets_heard` counts those that have come since the present `loan` was announced.
+    `taken` has the positions of all parcels that it has taken, and `passed_on` of those that it has given to
+    the controller and has yet to acknowledge.
     """
 
     bid: bytes | None = None
     standing: p4r.MasterArbitrationUpdate | None = None
     primarys_id: int | None = None
     requests: asyncio.Queue[bytes | None] = field(default_factory=lambda: asyncio.Queue(1))
-    responses: asyncio.Queue[bytes] = field(default_factory=lambda: asyncio.Queue(1))
+    responses: asyncio.Queue[tuple[Sequence[bytes], Positions]] = field(
+        default_factory=lambda: asyncio.Queue(1)
+    )
     is_in_place: asyncio.Event = field(default_factory=asyncio.Event)
     has_ended: bool = False
     name: str = field(default_factory=lambda: secrets.token_hex(16))
@@ -121,11 +122,9 @@ class _Session:
     unread_since_s: float | None = None
     answered_bids: int = 0
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
-    loan: bytes | None = None
-    packets_heard: int = 0
-    packets_had: LRUCache[bytes, tuple[bytes, int]] = field(
-        default_factory=lambda: LRUCache(_REMEMBERED_ENDPOINTS)
-    )
+    taken: MutableMapping[str, int] = field(default_factory=parcels.new_positions)
+    passed_on: dict[str, int] = field(default_factory=dict)
+    has_passed_on: asyncio.Event = field(default_factory=asyncio.Event)
 
     def note_standing(self, standing: p4r.MasterArbitrationUpdate) -> None:
         """An id that it has never seen a primary hold may only be awaited, and must be free to lapse."""
@@ -153,25 +152,13 @@ class _Session:
             self.unconfirmed_bytes += len(request)
         return request
 
-    async def pass_on(self, response: bytes) -> None:
+    async def pass_on(self, responses: Sequence[bytes], positions: Positions) -> None:
         self.unread_since_s = time.monotonic()
         try:
-            await self.responses.put(response)
+            await self.responses.put((responses, positions))
         finally:
             self.unread_since_s = None
-
-    async def pass_on_once(self, response: p4r.StreamMessageResponse, encoded: bytes) -> None:
-        """Pass on what is meant for the controller, but for a packet-in that it has had."""
-        if (loan := calls.announced_in(response)) is not None:
-            self.loan, self.packets_heard = loan, 0
-        elif self.loan is None or not response.HasField("packet"):
-            await self.pass_on(encoded)
-        else:
-            self.packets_heard += 1
-            endpoint, place = self.loan.rpartition(b" ")[0], (self.loan, self.packets_heard)
-            if place > self.packets_had.get(endpoint, (b"", 0)):
-                await self.pass_on(encoded)
-                self.packets_had[endpoint] = place
+        parcels.advance(self.taken, positions)
 
     async def _wait_for_room(self) -> None:
         """Wait until another packet-out can be kept.
@@ -321,9 +308,6 @@ class Relay:
         metadata = {**metadata, calls.FIRST_PACKET: f"{session.name} {session.first_unconfirmed}"}
         if session.primarys_id is not None:
             metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(session.primarys_id)}
-        if session.standing and session.standing.status.code == Status.OK.value:
-            metadata = {**metadata, calls.WAS_PRIMARY: "1"}
-        session.loan = None
         try:
             async with self._at_leader(metadata) as leader, leader.call(service.STREAM, metadata) as upstream:
                 await upstream.send_request()
@@ -436,7 +420,12 @@ async def _hear(call: Call, session: _Session) -> None:
 
 async def _speak(call: Call, session: _Session) -> None:
     while True:
-        await calls.send(call, await session.responses.get())
+        responses, positions = await session.responses.get()
+        for response in responses:
+            await calls.send(call, response)
+        if positions:
+            session.passed_on.update(positions)
+            session.has_passed_on.set()
         session.responses.task_done()
 
 
@@ -444,14 +433,25 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
     """The answer to a bid that is only repeated is passed on only if it is news."""
     is_resuming, packets_to_repeat = session.standing is not None, list(session.unconfirmed)
 
+    turn = asyncio.Lock()  # A long message is sent in pieces, and no other may come between them.
+
     async def send_requests() -> None:
-        if session.bid is not None:
-            await upstream.send_message(session.bid)
-        for packet in packets_to_repeat:
-            await upstream.send_message(packet)
+        async with turn:
+            bids = [] if session.bid is None else [session.bid]
+            for message in (parcels.acknowledgement(session.taken), *bids, *packets_to_repeat):
+                await upstream.send_message(message)
         while (request := await session.next_request()) is not None:
-            await upstream.send_message(request)
+            async with turn:
+                await upstream.send_message(request)
+        await turn.acquire()  # Nothing may follow the end.
         await upstream.end()
+
+    async def acknowledge() -> None:
+        while await session.has_passed_on.wait():
+            async with turn:
+                session.has_passed_on.clear()
+                positions, session.passed_on = session.passed_on, {}
+                await upstream.send_message(parcels.acknowledgement(positions))
 
     async def fail_with_the_leader() -> None:
         await lost.wait()
@@ -459,7 +459,9 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
 
     try:
         async with asyncio.TaskGroup() as tasks:
-            helpers = tasks.create_task(send_requests()), tasks.create_task(fail_with_the_leader())
+            helpers = [
+                tasks.create_task(each()) for each in (send_requests, acknowledge, fail_with_the_leader)
+            ]
             async for encoded in upstream:
                 response = p4r.StreamMessageResponse.FromString(encoded)
                 if (next_packet := calls.confirmed_in(response)) is not None:
@@ -473,7 +475,7 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
                     session.is_in_place.set()
                     if not is_news:
                         continue
-                await session.pass_on_once(response, encoded)
+                await session.pass_on(*(parcels.parcel_in(response) or ([encoded], {})))
             for helper in helpers:
                 helper.cancel()
     except ExceptionGroup as errors:

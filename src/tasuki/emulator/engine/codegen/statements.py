@@ -7,7 +7,7 @@ from typing import Literal
 
 from tasuki import p4
 from tasuki.emulator.engine import digests
-from tasuki.emulator.engine.bytecode import LENGTH, LIMIT, NOW, ZERO, Assembler, Label, Opcode
+from tasuki.emulator.engine.bytecode import LENGTH, LIMIT, ZERO, Assembler, Label, Opcode
 from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
 from tasuki.emulator.engine.codegen.hashes import Hashes
 from tasuki.emulator.engine.codegen.storage import Storage
@@ -152,8 +152,7 @@ class Statements:
         code.emit(Opcode.LOAD, count, code.constant(digests.COUNT_WORD), region)
         code.emit(Opcode.MODULO, address, count, code.constant(digests.record_count(widths)))
         code.emit(Opcode.MULTIPLY, address, address, code.constant(digests.record_words(widths)))
-        code.emit(Opcode.ADD, address, address, code.constant(digests.FIRST_RECORD_WORD))
-        code.emit(Opcode.STORE, NOW, address, region)
+        code.emit(Opcode.ADD, address, address, code.constant(digests.FIRST_RECORD_WORD - 1))
         for value in values:
             for low in range(0, max(1, value.bits), WORD_BITS):
                 word = self.arithmetic.window(value, low, WORD_BITS)

@@ -26,7 +26,7 @@ const MEANINGS = new Map(
     endpoint_overload: "Hosts sent faster than their endpoint could read.",
     too_late: "So long on its way that the entries it had begun with were gone.",
     cpu_over_rate: "Delivered to the CPU port, but beyond the rate of packet-ins.",
-    cpu_unread: "Delivered to the CPU port, but no controller read it in time.",
+    cpu_unread: "Delivered to the CPU port, but a controller did not get it.",
     over_demand: "Beyond its declared demand, with no capacity to spare.",
     fabric_overload: "Shed where it entered, since a switch could not keep up.",
   }),

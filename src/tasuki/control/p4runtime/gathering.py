@@ -1,0 +1,176 @@
+"""Gathers the digests that are fetched for one stream into lists, and sends each list as it falls due.
+
+A digest that is being gathered stays unconfirmed in its switch's queue, so it outlasts this leader. One with
+other members than it has in the version that serves would be misread, so its switch is told to count it.
+"""
+
+import asyncio
+import itertools
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from finsy.proto import p4r
+
+from tasuki import p4
+from tasuki.control.p4runtime.outbox import Outbox, Response
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
+from tasuki.control.pacing import Pace
+from tasuki.forwarding.controller_queue import Batch, Message, position_key
+from tasuki.p4runtime.digests import Digest, DigestLists, Values, weight_of
+from tasuki.rollout import version_key
+
+MOST_DIGESTS_PER_S = 2000
+_DIGESTS_FOR_A_FETCH = 10
+"""What each fetch that finds any is charged besides."""
+_LOOK_AGAIN_S = 0.1
+
+
+@dataclass(eq=False, slots=True)
+class Fetched:
+    """What one stream has fetched from one queue. Its node has yet to hear of the `unusable` messages."""
+
+    queue: str = ""
+    through: int = 0
+    unusable: set[int] = field(default_factory=set)
+    kinds: set[str] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class _Gathering:
+    """One digest's. `places` has the queue and the number of each message that is being gathered."""
+
+    digest: Digest
+    lists: DigestLists
+    places: dict[Values, tuple[Fetched, int]] = field(default_factory=dict)
+
+
+class Gatherer:
+    def __init__(self, switch: Switch, outbox: Outbox) -> None:
+        self._switch, self._outbox = switch, outbox
+        self._list_ids = itertools.count(time.time_ns())  # An earlier leader's are not used again.
+        self._gatherings: dict[str, _Gathering] = {}  # by the digest's table
+        self._queues: set[Fetched] = set()
+        self._delivered: dict[str, int] = {}
+        self._turn = asyncio.Lock()
+        self._has_gathered = asyncio.Event()
+        self._due_s, self._next_fetch_s = math.inf, 0.0
+
+    def acknowledge(self, digest_id: int, list_id: int) -> None:
+        for gathering in self._gatherings.values():
+            if gathering.digest.id == digest_id:
+                gathering.lists.acknowledge(list_id)
+
+    def forget(self, fetched: Fetched) -> None:
+        """Note that a queue has gone with its node's restart."""
+        self._queues.discard(fetched)
+
+    async def take(self, fetched: Fetched, batch: Batch) -> None:
+        """Gather a switch's answer, and return once more may be fetched. If it raises, none was taken."""
+        async with self._turn:
+            layouts = await self._layouts_of([message for _, message in batch.messages])
+            configs = await self._follow_the_program({message.kind for _, message in batch.messages})
+            self._queues.add(fetched)
+            weight, pace = 0, Pace()
+            for (number, message), layout in zip(batch.messages, layouts, strict=True):
+                gathering, values = self._gatherings.get(message.kind), message.values()
+                if gathering and gathering.digest.layout == layout:
+                    if gathering.lists.add(values, configs[message.kind], time.monotonic()):
+                        gathering.places[values] = fetched, number
+                else:
+                    fetched.unusable.add(number)
+                fetched.through = number
+                fetched.kinds.add(message.kind)
+                weight += weight_of(values)
+                await pace.step()
+            await self._send_lists(configs, at_once=batch.must_confirm)
+        if weight:
+            self._has_gathered.set()
+            cost_s = (_DIGESTS_FOR_A_FETCH + weight) / MOST_DIGESTS_PER_S
+            self._next_fetch_s = max(self._next_fetch_s, time.monotonic()) + cost_s
+            await asyncio.sleep(self._next_fetch_s - time.monotonic())
+
+    async def send_as_they_fall_due(self) -> None:
+        while True:
+            self._has_gathered.clear()
+            if self._due_s == math.inf:
+                await self._has_gathered.wait()
+                continue
+            await asyncio.sleep(min(self._due_s - time.monotonic(), _LOOK_AGAIN_S))
+            try:
+                async with self._turn:
+                    await self._send_lists(await self._follow_the_program(set()), at_once=False)
+            except PASSING_ERRORS:
+                await asyncio.sleep(_LOOK_AGAIN_S)
+
+    async def _layouts_of(self, messages: Sequence[Message]) -> list[str | None]:
+        """Say which members each was made with. If its segment serves, they are the serving version's."""
+        switch, serving = self._switch, self._switch.serving
+        served = {segment.id: serving.version for segment in serving.chain.segments} if serving else {}
+        versions = [served.get(message.segment, message.origin.version) for message in messages]
+        layouts = {}
+        for version in set(versions):
+            if version_key(switch.found.id, version) in switch.leader.state.versions:
+                for digest in (await switch.config(version)).pipeline.digests.values():
+                    layouts[version, digest.table] = digest.layout
+        return [layouts.get((version, each.kind)) for version, each in zip(versions, messages, strict=True)]
+
+    async def _follow_the_program(self, arriving: set[str]) -> dict[str, p4.DigestConfig]:
+        """Return the configs of the digests that arrive or are gathered. Give up any that have changed."""
+        tables = arriving | {table for table, each in self._gatherings.items() if each.places}
+        if not tables:
+            return {}
+        digests = {each.table: each for each in (await self._switch.serving_pipeline()).digests.values()}
+        configs = {}
+        for table in tables & digests.keys():
+            if table and (config := await self._switch.look(digests[table].config_in)):
+                configs[table] = config
+        for table, gathering in list(self._gatherings.items()):
+            is_off = table in tables and table not in configs
+            if is_off or table not in digests or digests[table].layout != gathering.digest.layout:
+                for fetched, number in self._gatherings.pop(table).places.values():
+                    fetched.unusable.add(number)
+        for table in configs:
+            new = _Gathering(digests[table], DigestLists(self._list_ids))
+            self._gatherings.setdefault(table, new).digest = digests[table]
+        for gathering in self._gatherings.values():
+            gathering.lists.sharers = len(self._gatherings) * len(
+                self._switch.controllers.arbiter.receivers()
+            )
+        return configs
+
+    async def _send_lists(self, configs: dict[str, p4.DigestConfig], *, at_once: bool) -> None:
+        responses, pace, self._due_s = [], Pace(), math.inf
+        for table, config in configs.items():
+            gathering = self._gatherings[table]
+            for list_id, messages in list(
+                gathering.lists.take_due(config, time.monotonic(), at_once=at_once)
+            ):
+                listed = p4r.DigestList(
+                    digest_id=gathering.digest.id, list_id=list_id, timestamp=time.time_ns()
+                )
+                for values in messages:
+                    listed.data.append(gathering.digest.write_data(values))
+                    del gathering.places[values]
+                    await pace.step()
+                responses.append(Response(digest=listed))
+            self._due_s = min(self._due_s, gathering.lists.due_s(config))
+        positions = self._positions()
+        reached = {key: number for key, number in positions.items() if number != self._delivered.get(key)}
+        if responses or reached:
+            self._delivered = positions
+            await self._outbox.deliver([(responses, reached)])
+
+    def _positions(self) -> dict[str, int]:
+        """No position passes a digest that is still being gathered, or whose loss is yet to be counted."""
+        positions = {
+            (fetched, kind): min(fetched.unusable, default=fetched.through + 1) - 1
+            for fetched in self._queues
+            for kind in fetched.kinds
+        }
+        for kind, gathering in self._gatherings.items():
+            for fetched, number in gathering.places.values():
+                if (fetched, kind) in positions:
+                    positions[fetched, kind] = min(positions[fetched, kind], number - 1)
+        return {position_key(fetched.queue, kind): number for (fetched, kind), number in positions.items()}

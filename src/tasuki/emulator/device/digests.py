@@ -1,0 +1,68 @@
+"""Moves a switch's digests from its segments' rings to the queues, which outlast routes and reprogramming.
+
+The rings are polled, so that a packet which makes a digest never has to wake Python.
+"""
+
+import asyncio
+import time
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tasuki.emulator.device.tables import Tables
+from tasuki.emulator.engine.digests import DigestRing
+from tasuki.emulator.node import Node
+from tasuki.forwarding import NodeRoutes
+from tasuki.forwarding.controller_queue import Message
+from tasuki.forwarding.cpu_port import Origin
+from tasuki.forwarding.node import DIGEST_OVER_RATE
+
+_POLL_S = 0.01
+_SHARE_OF_A_CORE = 0.1
+"""A flood of digests may have so much. Beyond that, the rings overflow."""
+
+
+class _Source(NamedTuple):
+    deployment: str
+    origin: Origin
+    rings: Mapping[str, DigestRing]
+
+
+class DigestCollector:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._sources: dict[str, _Source] = {}  # by segment
+        self._next_poll: asyncio.TimerHandle | None = None
+
+    def follow(self, routes: Mapping[int, NodeRoutes], tables: Tables) -> None:
+        """Call this once the node runs these routes and no others. It empties the rings of the others."""
+        self._collect()
+        self._sources = {
+            binding.segment: _Source(each.deployment, Origin(version=each.version), rings)
+            for _, each in sorted(routes.items(), reverse=True)  # A segment's oldest routes name its version.
+            for binding in each.bindings.values()
+            if (rings := tables.segments[binding.segment].engine.digests)
+        }
+        self.close()
+        if self._sources:
+            self._poll()
+
+    def close(self) -> None:
+        if self._next_poll:
+            self._next_poll.cancel()
+
+    def _poll(self) -> None:
+        started_s = time.thread_time()
+        self._collect()
+        rest_s = max(_POLL_S, (time.thread_time() - started_s) / _SHARE_OF_A_CORE)
+        self._next_poll = asyncio.get_running_loop().call_later(rest_s, self._poll)
+
+    def _collect(self) -> None:
+        for segment, (deployment, origin, rings) in self._sources.items():
+            if not any(ring.has_news for ring in rings.values()):
+                continue
+            with self._node.reading_digests():
+                emptied = {table: ring.empty() for table, ring in rings.items()}
+            for table, (records, overwritten) in emptied.items():
+                widths = rings[table].widths
+                messages = (Message(table, origin, each, segment, widths) for each in dict.fromkeys(records))
+                self._node.cpu_ports.put(deployment, messages, lost={DIGEST_OVER_RATE: overwritten})

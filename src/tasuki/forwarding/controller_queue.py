@@ -1,0 +1,272 @@
+"""The packet-ins or digests that wait on one node for one deployment's controllers.
+
+The queue numbers its messages, and keeps a cursor for each *listener*: a role whose primary gets them,
+whether that primary is connected at present or on its way back. Leaders, relays and streams only hold copies,
+so any of them may fail at any time.
+
+The invariant: a message leaves a cursor only if the listener has confirmed it, or if it is counted as lost.
+Time alone never moves a listener's cursor. A message is lost to a listener if
+
+- the queue is full, and the message is the oldest;
+- the role has stopped listening;
+- the leader can no longer put it in the form that the controller expects; or
+- it is a packet-in that went to a stream which ended without saying how far it had come. The role's next
+  stream could get it twice. A digest is given again instead, since a controller must expect those to repeat.
+
+While no role listens, one cursor stands for whichever role comes first.
+"""
+
+import itertools
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from functools import lru_cache
+from typing import NamedTuple
+
+from tasuki.digests import digest
+from tasuki.forwarding.cpu_port import UNREAD, Origin
+from tasuki.forwarding.node import DIGEST_CHANGED, DIGEST_UNREAD
+
+ROOM_BYTES = 16 << 20
+MOST_UNCONFIRMED_BYTES = 1 << 20
+"""What one listener may have taken and not confirmed. That is kept beside `ROOM_BYTES`."""
+MOST_IN_A_BATCH, MOST_BYTES_IN_A_BATCH = 256, 256 << 10
+PACKET_IN = ""
+"""The kind of a packet-in. A digest's kind is the name of its table."""
+_BYTES_TO_KEEP_A_MESSAGE = 400
+_WORD_BITS, _WORD_BYTES = 64, 8
+
+Stamp = tuple[int, int]
+"""A leader's epoch, and its clock. Of two orders, the one with the higher stamp was given later."""
+
+
+@lru_cache(maxsize=256)
+def position_key(queue: str, kind: str) -> str:
+    """Name one kind of message in one queue. Each digest has its own lists, and so its own position."""
+    return digest(f"{queue} {kind}".encode())[:16]
+
+
+class Message(NamedTuple):
+    """A packet-in's `data` is its frame. A digest's has each value in whole little-endian words."""
+
+    kind: str
+    origin: Origin
+    data: bytes
+    segment: str = ""
+    widths: tuple[int, ...] = ()
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.data) + _BYTES_TO_KEEP_A_MESSAGE
+
+    def values(self) -> tuple[bytes, ...]:
+        """Take a digest apart. Each value is big-endian, in as many bytes as its field has."""
+        values, start = [], 0
+        for bits in self.widths:
+            values.append(self.data[start : start + -(-bits // 8)][::-1])
+            start += max(1, -(-bits // _WORD_BITS)) * _WORD_BYTES
+        return tuple(values)
+
+
+@dataclass(frozen=True, slots=True)
+class Reading:
+    """How far one stream of a role has come. It is safe to say again.
+
+    The controller has the messages of each kind up to `confirmed`, which is by `position_key`. Of the queue
+    named `queue`, the leader could not use the `unusable` ones, and wants those after `fetched_through`, or
+    none if that is None. If it `is_final`, the stream has had only what is confirmed, and gets no more.
+    """
+
+    role: str
+    stream: str
+    queue: str = ""
+    fetched_through: int | None = 0
+    confirmed: Mapping[str, int] = field(default_factory=dict)
+    unusable: frozenset[int] = frozenset()
+    is_final: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    """A listener's next messages, by number.
+
+    The batch `is_last` if no others wait. The listener `must_confirm` some before it is given any more.
+    The `overrun` listeners have lost messages to a full queue since they last fetched.
+    """
+
+    queue: str
+    messages: tuple[tuple[int, Message], ...] = ()
+    is_last: bool = True
+    must_confirm: bool = False
+    overrun: frozenset[str] = frozenset()
+
+
+@dataclass(slots=True)
+class _Item:
+    number: int
+    message: Message
+    came_s: float
+    is_counted: bool = False
+
+
+@dataclass(slots=True)
+class _Cursor:
+    """The listener has `taken` some messages without confirming them, and is yet to take all from `next` on.
+
+    `stream` is the one that may have had some of those that are taken.
+    """
+
+    next: int = 1
+    taken: list[_Item] = field(default_factory=list)
+    stream: str | None = None
+    stamp: Stamp = (0, 0)
+    is_overrun: bool = False
+
+
+class ControllerQueue:
+    """`name` tells this queue's numbers from those of the queue that the node had before a restart."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self._items: deque[_Item] = deque()  # Those that some listener has yet to take.
+        self._size_bytes = 0
+        self._end = 1
+        self._cursors: dict[str | None, _Cursor] = {None: _Cursor()}
+        self._stamp: Stamp = (0, 0)
+        self._latest_digests: dict[Message, int] = {}
+        self._losses = Counter[str]()
+
+    def __len__(self) -> int:
+        """Say how many messages wait for the listener that is furthest behind."""
+        return max(len(cursor.taken) + self._end - cursor.next for cursor in self._cursors.values())
+
+    def take_losses(self) -> Counter[str]:
+        """Return, by reason, the messages that any listener has lost since the last call, each once."""
+        losses, self._losses = self._losses, Counter()
+        return losses
+
+    def put(self, messages: Iterable[Message], now_s: float) -> None:
+        """A digest is left out if an equal one waits that no listener has taken."""
+        untaken = max(cursor.next for cursor in self._cursors.values())
+        for message in messages:
+            if message.kind != PACKET_IN:
+                if self._latest_digests.get(message, 0) >= untaken:
+                    continue
+                self._latest_digests[message] = self._end
+            self._items.append(_Item(self._end, message, now_s))
+            self._end += 1
+            self._size_bytes += message.size_bytes
+        while self._size_bytes > ROOM_BYTES:
+            self._lose_oldest()
+
+    def set_listeners(self, roles: frozenset[str], stamp: Stamp) -> None:
+        """A new listener begins where the furthest is, so it gets all that no controller has confirmed."""
+        if stamp < self._stamp:
+            return
+        self._stamp, furthest = stamp, max(self._cursors.values(), key=lambda cursor: cursor.next)
+        if not roles:
+            for cursor in self._cursors.values():
+                if cursor is not furthest:
+                    self._give_up(cursor, before=furthest.next)
+            self._cursors = {None: furthest}
+        elif None in self._cursors:
+            self._cursors = {
+                role: _Cursor(furthest.next, [*furthest.taken], furthest.stream) for role in roles
+            }
+        else:
+            for role in roles - self._cursors.keys():
+                self._cursors[role] = _Cursor(furthest.next, [*furthest.taken])
+            for gone in self._cursors.keys() - roles:
+                self._give_up(self._cursors.pop(gone), before=self._end)
+        self._trim()
+
+    def expire_packet_ins(self, came_before_s: float) -> None:
+        """Give up the old ones, but only if no role listens."""
+        if (cursor := self._cursors.get(None)) is None:
+            return
+
+        def is_expired(item: _Item) -> bool:
+            return item.message.kind == PACKET_IN and item.came_s < came_before_s
+
+        for item in filter(is_expired, cursor.taken):
+            self._count(item)
+        cursor.taken = list(itertools.filterfalse(is_expired, cursor.taken))
+        while self._items and is_expired(self._items[0]):
+            self._lose_oldest()
+
+    def read(self, reading: Reading, stamp: Stamp) -> Batch:
+        """Note how far a stream has come, and give it the messages that follow."""
+        cursor = self._cursors.get(reading.role)
+        if cursor is None or stamp < cursor.stamp:
+            return Batch(self.name)
+        if reading.queue != self.name:
+            reading = replace(reading, fetched_through=reading.fetched_through and 0, unusable=frozenset())
+        cursor.stamp, cursor.is_overrun = stamp, False
+        self._release(cursor, reading)
+        after = reading.fetched_through
+        return Batch(self.name) if after is None else self._take(cursor, after)
+
+    def _release(self, cursor: _Cursor, reading: Reading) -> None:
+        is_in_doubt = cursor.stream not in (None, reading.stream)
+        taken, cursor.taken = cursor.taken, []
+        cursor.stream = None if reading.is_final else reading.stream
+        for item in taken:
+            if item.number in reading.unusable:
+                self._count(item, DIGEST_CHANGED)
+            elif item.number <= reading.confirmed.get(position_key(self.name, item.message.kind), 0):
+                continue
+            elif is_in_doubt and item.message.kind == PACKET_IN:
+                self._count(item)
+            else:
+                cursor.taken.append(item)
+
+    def _take(self, cursor: _Cursor, after: int) -> Batch:
+        """Those that are taken already, and that the leader lacks, come first."""
+        again = deque(item for item in cursor.taken if item.number > after)
+        untaken = itertools.islice(self._items, len(self._items) - (self._end - cursor.next), None)
+        taken_bytes = sum(item.message.size_bytes for item in cursor.taken)
+        batch: list[tuple[int, Message]] = []
+        batch_bytes = 0
+        while len(batch) < MOST_IN_A_BATCH and batch_bytes < MOST_BYTES_IN_A_BATCH:
+            if again:
+                item = again.popleft()
+            elif cursor.next < self._end and taken_bytes < MOST_UNCONFIRMED_BYTES:
+                cursor.taken.append(item := next(untaken))
+                cursor.next += 1
+                taken_bytes += item.message.size_bytes
+            else:
+                break
+            batch.append((item.number, item.message))
+            batch_bytes += item.message.size_bytes
+        self._trim()
+        return Batch(
+            self.name,
+            tuple(batch),
+            is_last=not again and cursor.next == self._end,
+            must_confirm=taken_bytes >= MOST_UNCONFIRMED_BYTES,
+            overrun=frozenset(r for r, each in self._cursors.items() if each.is_overrun and r is not None),
+        )
+
+    def _give_up(self, cursor: _Cursor, *, before: int) -> None:
+        for item in (*cursor.taken, *(item for item in self._items if cursor.next <= item.number < before)):
+            self._count(item)
+
+    def _lose_oldest(self) -> None:
+        self._count(oldest := self._items[0])
+        for cursor in self._cursors.values():
+            if cursor.next == oldest.number:
+                cursor.next, cursor.is_overrun = oldest.number + 1, True
+        self._trim()
+
+    def _trim(self) -> None:
+        first_needed = min(cursor.next for cursor in self._cursors.values())
+        while self._items and self._items[0].number < first_needed:
+            item = self._items.popleft()
+            self._size_bytes -= item.message.size_bytes
+            if item.message.kind != PACKET_IN and self._latest_digests[item.message] == item.number:
+                del self._latest_digests[item.message]
+
+    def _count(self, item: _Item, reason: str | None = None) -> None:
+        if not item.is_counted:
+            item.is_counted = True
+            self._losses[reason or (UNREAD if item.message.kind == PACKET_IN else DIGEST_UNREAD)] += 1

@@ -1,0 +1,63 @@
+"""How packet-ins and digests pass from a leader to a relay, each once, however often the leader changes.
+
+They come in *parcels*, each with the positions in the nodes' queues that it reaches. A relay takes a parcel
+whole or not at all, and acknowledges the positions once it has passed the messages on. It begins every stream
+by acknowledging all that it has taken, so the next leader goes on from there.
+"""
+
+from collections.abc import Mapping, MutableMapping, Sequence
+from typing import Annotated
+
+import msgspec
+from cachetools import LRUCache
+from finsy.proto import p4r
+
+from tasuki.p4runtime.values import invalid
+
+_PARCEL, _ACKNOWLEDGEMENT = "tasuki/parcel", "tasuki/positions"
+_MOST_POSITIONS = 1024
+
+Positions = Mapping[str, int]
+"""For each kind of message in each queue, the number of the last one that a controller has."""
+
+_Acknowledged = dict[Annotated[str, msgspec.Meta(max_length=32)], Annotated[int, msgspec.Meta(ge=0)]]
+
+
+def new_positions() -> MutableMapping[str, int]:
+    """Those of queues that have long been silent make room for others."""
+    return LRUCache(_MOST_POSITIONS)
+
+
+def advance(known: MutableMapping[str, int], reached: Positions) -> None:
+    for key, number in reached.items():
+        known[key] = max(number, known.get(key, 0))
+
+
+def parcel(responses: Sequence[p4r.StreamMessageResponse], reached: Positions) -> p4r.StreamMessageResponse:
+    contents = [response.SerializeToString() for response in responses], reached
+    message = p4r.StreamMessageResponse()
+    message.other.type_url, message.other.value = _PARCEL, msgspec.msgpack.encode(contents)
+    return message
+
+
+def parcel_in(response: p4r.StreamMessageResponse) -> tuple[list[bytes], Positions] | None:
+    """Return the encoded messages and the positions in a `parcel`, or None of any other message."""
+    if response.other.type_url != _PARCEL:
+        return None
+    return msgspec.msgpack.decode(response.other.value, type=tuple[list[bytes], dict[str, int]])
+
+
+def acknowledgement(reached: Positions) -> bytes:
+    request = p4r.StreamMessageRequest()
+    request.other.type_url, request.other.value = _ACKNOWLEDGEMENT, msgspec.msgpack.encode(dict(reached))
+    return bytes(request.SerializeToString())
+
+
+def acknowledged_in(request: p4r.StreamMessageRequest) -> Positions | None:
+    """Return the positions in an `acknowledgement`, or None of any other message."""
+    if request.other.type_url != _ACKNOWLEDGEMENT:
+        return None
+    try:
+        return msgspec.msgpack.decode(request.other.value, type=_Acknowledged)
+    except msgspec.DecodeError as error:
+        raise invalid(f"The positions are malformed: {error}.") from None

@@ -1,0 +1,233 @@
+"""On a running cluster, each role's primary gets every packet-in and digest, or the status counts it."""
+
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+
+from tasuki.forwarding.cpu_port import UNREAD
+from tests.p4runtime.test_externs import SECOND_NS, findings, members_of, turning_on, with_hosts_of
+from tests.p4runtime.test_leader_changes import deployed
+from tests.p4runtime.test_packets import TO_CONTROLLER
+from tests.p4runtime.test_side_by_side import bid_for_role
+from tests.support import externs
+from tests.support.cluster import RACKS, running_rig
+from tests.support.network import datagram
+from tests.support.p4runtime import DELETE, INSERT, Controller, connected, frame
+from tests.support.waiting import eventually
+
+STRANGERS = {"digest_entries": [{"digest": "stranger_t"}]}
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    """Deploys on a cluster whose processes a test may kill."""
+    with running_rig(tmp_path) as rig, ExitStack() as stack:
+        yield lambda **keys: deployed(rig, stack, **keys)
+
+
+def status_of(switch):
+    return switch.rig.client.deployment(switch.name)
+
+
+def relayed(switch, state, role: str):
+    """Returns a role's primary behind a `tasuki connect` of its own, and that process."""
+    relays = []
+    address = switch.stack.enter_context(connected(state, switch.name, on_started=relays.append))
+    switch.stack.callback(relays[0].send_signal, signal.SIGCONT)
+    controller = switch.stack.enter_context(Controller(address))
+    controller.send(arbitration={"device_id": 1, "role": {"name": role}, "election_id": {"low": 1}})
+    assert controller.receive().arbitration.status.code == 0
+    return controller, relays[0]
+
+
+def marks_heard(controller, count: int) -> list[int]:
+    marks = []
+    while len(marks) < count:
+        if (response := controller.receive()).HasField("packet"):
+            marks.append(int.from_bytes(response.packet.payload[14:16]))
+    return marks
+
+
+def addresses_heard(controller, last: int) -> list[int]:
+    addresses = []
+    while last not in addresses:
+        addresses += [int.from_bytes(each[0]) for each in members_of(controller.receive().digest)]
+    return addresses
+
+
+def rack_of(switch) -> tuple[str, int]:
+    host, port = switch.rig.client.endpoint(RACKS[0]).vxlan.split(":")
+    return host, int(port)
+
+
+def send_steadily(switch, frames, pps: int) -> None:
+    rack = rack_of(switch)
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for each in frames:
+            sender.sendto(datagram(switch.vni, each), rack)
+            time.sleep(1 / pps)
+
+
+@pytest.mark.parametrize("kind", ["packet-ins", "digests"])
+def test_a_role_that_is_back_long_after_another_misses_nothing(own_cluster, tmp_path, kind):
+    switch = own_cluster(entries=STRANGERS, **externs.KEYS) if kind == "digests" else own_cluster()
+    (early, _), (late, its_relay) = (relayed(switch, tmp_path, role) for role in ("early", "late"))
+    if kind == "packet-ins":
+        with switch.primary() as writer:
+            writer.write((INSERT, TO_CONTROLLER))
+    its_relay.send_signal(signal.SIGSTOP)
+    switch.rig.cluster.signal(signal.SIGKILL, switch.rig.client.cluster().leader)
+    marks = list(range(1, 21))  # The late role's first message shows whether it has missed any.
+    send_steadily(switch, [externs.frame(n) if kind == "digests" else frame(9, mark=n) for n in marks], 100)
+    heard = addresses_heard if kind == "digests" else marks_heard
+    assert heard(early, 20) == marks
+    time.sleep(6)
+    its_relay.send_signal(signal.SIGCONT)
+    send_steadily(switch, [externs.frame(21) if kind == "digests" else frame(9, mark=21)], 100)
+    assert heard(late, 1) == [1] and heard(late, 21 if kind == "digests" else 20) == [*marks[1:], 21]
+    assert not status_of(switch).lost_digests
+
+
+def test_two_roles_get_each_packet_in_once_while_leaders_are_killed_and_paused(own_cluster, tmp_path):
+    switch, marks, count = own_cluster(), range(3000, 11_000), 8000  # The program changes 1000 and 2000.
+    controllers = [relayed(switch, tmp_path, role)[0] for role in ("", "other")]
+    controllers[0].election_id.low = 1
+    assert controllers[0].write((INSERT, TO_CONTROLLER)) == ["OK"]
+    cluster, client = switch.rig.cluster, switch.rig.client
+    with ThreadPoolExecutor() as pool, controllers[0], controllers[1]:
+        hearing = [pool.submit(marks_heard, each, count) for each in controllers]
+        sending = pool.submit(send_steadily, switch, (frame(9, mark=n) for n in marks), 500)
+        time.sleep(2)
+        cluster.signal(signal.SIGKILL, client.cluster().leader)
+        time.sleep(5)
+        cluster.signal(signal.SIGSTOP, paused := client.cluster().leader)
+        time.sleep(6)
+        cluster.signal(signal.SIGCONT, paused)
+        sending.result()
+        assert [each.result(60) for each in hearing] == [list(marks)] * 2
+    eventually(lambda: (status_of(switch).delivered, status_of(switch).queued_packet_ins) == (count, 0))
+    assert not status_of(switch).drops
+
+
+def test_a_role_keeps_its_packet_ins_when_its_relay_is_killed(own_cluster, tmp_path):
+    switch = own_cluster()
+    controller, relay = relayed(switch, tmp_path, "")
+    controller.election_id.low = 1
+    controller.write((INSERT, TO_CONTROLLER))
+    relay.kill()
+    relay.wait()
+    time.sleep(1)  # The leader has seen its connection end by now.
+    send_steadily(switch, [frame(9, mark=mark) for mark in range(5)], 100)
+    eventually(lambda: status_of(switch).queued_packet_ins == 5)
+    time.sleep(2)
+    assert marks_heard(switch.primary(), 5) == list(range(5))
+
+
+def test_a_role_that_has_left_is_owed_nothing(switch):
+    controller = switch.primary()
+    controller.write((INSERT, TO_CONTROLLER))
+    for visitor in range(20):
+        bid_for_role(switch, f"visitor {visitor}").close()
+    time.sleep(1)  # The endpoint has heard of that by now.
+    switch.send(frame(9), 5)
+    assert marks_heard(controller, 5) == [0] * 5
+    eventually(lambda: (status_of(switch).delivered, status_of(switch).queued_packet_ins) == (5, 0))
+    assert not status_of(switch).drops
+
+
+def test_packet_ins_to_which_no_role_listens_are_counted_and_given_to_no_later_controller(switch):
+    with switch.primary() as writer:
+        writer.write((INSERT, TO_CONTROLLER))
+    switch.send(frame(9), 5)
+    eventually(lambda: status_of(switch).drops == {UNREAD: 5})
+    controller = switch.primary()
+    switch.send(frame(9, mark=1))
+    assert marks_heard(controller, 1) == [1]
+
+
+def test_a_primary_that_is_outbid_under_traffic_leaves_the_rest_to_its_successor(switch):
+    first, heard, marks = switch.primary(), [], range(3000, 5000)
+    first.write((INSERT, TO_CONTROLLER))
+
+    def hear(controller) -> None:
+        while True:
+            heard.extend(marks_heard(controller, 1))
+
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        pool.submit(hear, stack.enter_context(first))
+        sending = pool.submit(send_steadily, switch, (frame(9, mark=n) for n in marks), 1000)
+        for election_id in range(11, 16):
+            time.sleep(0.3)
+            successor = stack.enter_context(switch.controller())
+            successor.bid(election_id)
+            pool.submit(hear, successor)
+        sending.result()
+        eventually(lambda: len(heard) >= len(marks))
+    assert sorted(heard) == list(marks)
+
+
+def test_a_digest_outlasts_the_reprogramming_of_its_switch_and_is_sent_once(own_cluster):
+    switch = own_cluster(entries=STRANGERS, **with_hosts_of(19))
+    client = switch.rig.client
+    findings(switch, externs.frame(5))
+    counts = {name: client.switch(name).reprogram_count for name in status_of(switch).hosts}
+    for size in range(20, 40):
+        switch.deploy(entries=STRANGERS, **with_hosts_of(size))
+        if all(client.switch(name).reprogram_count > before for name, before in counts.items()):
+            break
+    else:
+        pytest.fail("Its first switches were never reprogrammed.")
+    controller = switch.primary()
+    findings(switch, externs.frame(6))
+    assert addresses_heard(controller, 6) == [5, 6]
+
+
+def test_an_undo_sends_no_digest_again(new_switch):
+    switch = new_switch(entries=STRANGERS, **externs.KEYS)
+    controller = switch.primary()
+    for address, size in ((5, 20), (6, None), (7, 20)):
+        findings(switch, externs.frame(address))
+        assert addresses_heard(controller, address) == [address]
+        switch.deploy(entries=STRANGERS, **(with_hosts_of(size) if size else externs.KEYS))
+
+
+def test_a_burst_of_digests_beyond_their_rate_is_sent_later(new_switch):
+    switch, count = new_switch(entries=STRANGERS, **externs.KEYS), 10_000
+    controller, rack = switch.primary(), rack_of(switch)
+    for first in range(1, count, 100):
+        for address in range(first, first + 100):
+            switch.host.sendto(datagram(switch.vni, externs.frame(address)), rack)
+        for _ in range(100):
+            switch.delivered()
+    findings(switch, externs.frame(count + 1))
+    heard = set()
+    while len(heard) <= count:
+        heard.update(int.from_bytes(each[0]) for each in members_of(controller.receive().digest))
+    assert not status_of(switch).lost_digests
+
+
+def test_digests_that_wait_on_a_switch_that_crashes_are_counted(own_cluster):
+    switch = own_cluster(entries=STRANGERS, **externs.KEYS)
+    findings(switch, *map(externs.frame, (5, 6, 7)))
+    eventually(lambda: status_of(switch).queued_digests == 3)
+    switch.rig.cluster.signal(signal.SIGKILL, *status_of(switch).hosts)
+    eventually(lambda: status_of(switch).lost_digests == {"digest_switch_failure": 3})
+    assert not status_of(switch).queued_digests and "digest_switch_failure" not in status_of(switch).drops
+    with switch.rig.http() as http:
+        lines = http.get("/metrics").text.splitlines()
+    lost = [line for line in lines if line.startswith("tasuki_deployment_digests_lost_total")]
+    assert [line[-3:] for line in lost if "digest_switch_failure" in line] == ["3.0"]
+
+
+def test_a_digest_that_is_turned_off_while_it_is_gathered_is_counted(new_switch):
+    config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 5}
+    named = {"digest_entries": [{"digest": "stranger_t", "config": config}]}
+    switch = new_switch(entries=named, **externs.KEYS)
+    controller = switch.primary()
+    findings(switch, externs.frame(5), externs.frame(6))
+    assert controller.write((DELETE, turning_on("stranger_t"))) == ["OK"]
+    eventually(lambda: status_of(switch).lost_digests == {"digest_changed": 2})
