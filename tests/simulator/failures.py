@@ -63,8 +63,8 @@ class Failures:
             links = self._links(nodes, others)
             return Failure(kind, scope, nodes, links, hidden) if links else self.draw()
         if kind == "partition":
-            if self._rng.random() < 0.4:
-                scope, nodes = "any side", self._any_side(nodes)
+            if (luck := self._rng.random()) < 0.6:
+                scope, nodes = "any side", (self._any_side if luck < 0.25 else self._with_traffic)(nodes)
             hidden = self._rng.choice([nodes, nodes, everyone - nodes, frozenset()])
             return Failure(kind, scope, nodes, self._links(nodes, everyone), hidden)
         if kind == "power off":
@@ -105,6 +105,19 @@ class Failures:
         singles = [frozenset({name}) for name in sorted(self._world.fabric.neighbours)]
         groups = self._rng.choice([singles, self._world.domains, self._world.machines])
         return nodes.union(*self._rng.sample(groups, self._rng.randint(1, len(groups) // 2)))
+
+    def _with_traffic(self, nodes: frozenset[str]) -> frozenset[str]:
+        """Adds a rack that has a port, and a path from it, so that packets can flow on both sides."""
+        fabric, releases = self._world.fabric, self._world.stored.releases.values()
+        racks = [port.endpoint for release in releases for port in release.chain.service.ports]
+        paths, reached = [[self._rng.choice(racks or sorted(fabric.endpoints))]], set()
+        for path in paths:
+            if path[-1] in nodes:
+                return nodes.union(path)
+            onward = [name for name in fabric.neighbours[path[-1]] if name not in reached]
+            reached.update(onward)
+            paths += [[*path, name] for name in onward]
+        return nodes
 
     def _links(self, side: frozenset[str], others: frozenset[str]) -> Links:
         neighbours = self._world.fabric.neighbours
