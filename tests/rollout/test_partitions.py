@@ -236,3 +236,20 @@ def test_a_rack_that_returns_from_a_partition_takes_back_the_losses_that_were_on
     counts = packet_counts(cluster.leader.state)["a"]
     lost = sum(not packet.delivered for packet in cluster.promises.packets)
     assert counts["no_path"] + counts["switch_failure"] == lost
+
+
+def test_a_deletion_while_no_node_is_in_reach_costs_another_tenant_no_packet():
+    """A switch that removed open routes would end its sessions, which all tenants share."""
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.deploy("b", "x")
+    nodes = sorted(cluster.fabric.neighbours, key=cluster.fabric.endpoints.__contains__)
+    cluster.out_of_reach.update(nodes)
+    cluster.wait(3)
+    cluster.change(cluster.delete, cluster.leader, "b")
+    cluster.wait(1)
+    for node in nodes:
+        cluster.out_of_reach.remove(node)
+        cluster.tick(lambda: [cluster.send_packets() for _ in range(10)])
+    cluster.settle()
+    assert all(packet.delivered for packet in cluster.promises.packets)

@@ -15,6 +15,7 @@ from tests.simulator.promises import LOSS, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.registers import RegisterWorld
 from tests.simulator.stops import StoppingWorld
+from tests.simulator.unheard import UnheardWorld
 from tests.simulator.verdicts import FORK, REORDER, UNDONE
 from tests.simulator.world import World
 from tests.simulator.writes import WritingWorld
@@ -28,6 +29,7 @@ WORLDS = {
     "stops": (StoppingWorld, "the cluster is stopped, started and restored"),
     "liveness": (PatientWorld, "one operation at a time, with rest between"),
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),
+    "unheard": (UnheardWorld, "only the control plane is cut off, and no packet may be lost"),
     "registers": (RegisterWorld, "pauses, kills and partitions are aimed at registers"),
 }
 CLASSES = {FORK: "fork", UNDONE: "undone write", REORDER: "reorder", PROGRESS: "stuck", LOSS: "loss"}

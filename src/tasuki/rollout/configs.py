@@ -69,16 +69,23 @@ def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> di
 def _stays_on(state: State, release: Release, generation: Generation, switch: str) -> bool:
     """Say whether a switch is to hold a generation.
 
-    One that was cut off along with an endpoint has gone on taking its packets, which must yet be picked up.
-    So it keeps even a closed generation, unless that would take a bank that nothing has reserved.
+    One that was out of reach when the generation was closed may still carry it. Packets that it has buffered
+    must yet be picked up. And to remove open routes ends the sessions that they share with all other tenants.
+    So it keeps even a closed generation, unless newer routes there need the room for their own banks.
     """
     if generation.stage is not Stage.CLOSED:
         return True
     if switch not in generation.unheard:
         return False
     serving = state.release(state.deployments[generation.deployment].serving)
-    runs_segments = any(isinstance(entry.action, Run) for entry in generation.routing.entries[switch])
-    return serving is not None and (not runs_segments or serving.build.banks == release.build.banks)
+    if not _runs_segments(generation, switch) or (serving and serving.build.banks == release.build.banks):
+        return True
+    others = (each for each in state.generations_of(generation.deployment) if each.stage is not Stage.CLOSED)
+    return not any(_runs_segments(each, switch) for each in others)
+
+
+def _runs_segments(generation: Generation, switch: str) -> bool:
+    return any(isinstance(entry.action, Run) for entry in generation.routing.entries.get(switch, ()))
 
 
 def _invited(state: State, deployments: Iterable[str]) -> dict[int, frozenset[str]]:
