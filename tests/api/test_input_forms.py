@@ -144,6 +144,7 @@ def test_a_p4info_is_read_from_a_request(rig, p4info, status):
         ("name:", "`name` in lab.yaml is empty"),
         ("name: ' '", "`name` in lab.yaml is empty"),
         ("name: [a]", "`name` in lab.yaml must be text"),
+        ("copies:\N{NO-BREAK SPACE}2", r"in line 3: 'copies:\\xa02'"),
         ("ports: []", "gives the key 'ports' twice, on lines 1 and 3"),
         ("entries: {table_entries: [{table: a, table: b}]}", "gives the key 'table' twice"),
     ],

@@ -146,6 +146,16 @@ def test_rates_time_outs_and_crcs_are_in_tasukis_units():
     externs.load(entries)
 
 
+def test_the_rates_of_a_whole_direct_meter_go_to_earlier_and_later_rows():
+    script = b"""
+    table_add hosts known 1/48 => 0
+    meter_array_set_rates host_rates 0:1 0:2
+    table_add hosts known 2/48 => 0
+    """
+    rows = entries_from_commands(script, externs.PROGRAM, "s1.txt")["table_entries"]
+    assert [row["meter_config"] for row in rows] == [externs.bursts(1, 2)] * 2
+
+
 @pytest.mark.parametrize(
     ("command", "complaint"),
     [

@@ -69,5 +69,13 @@ def parse_yaml(text: bytes, what: str) -> Any:
         loader = _Loader(text)
         loader.what = what
         return loader.get_single_data()
+    except yaml.MarkedYAMLError as error:
+        fault = ", ".join(filter(None, (error.context, error.problem)))
+        mark = error.context_mark if "simple key" in fault else error.problem_mark  # Found a line too late.
+        number = mark.line if mark else 0
+        line = b"".join(text.splitlines()[number : number + 1]).decode(errors="replace")[:80]
+        raise InputError(
+            f"{what} is neither JSON nor YAML: {fault}, in line {number + 1}: {line!r}."
+        ) from error
     except (yaml.YAMLError, ValueError, RecursionError) as error:
         raise InputError(f"{what} is neither JSON nor YAML: {error}.") from error

@@ -1,4 +1,4 @@
-"""The commands for multicast and mirroring. Each public method is the command of its name."""
+"""The commands for multicast and mirroring. A command is the method of its name."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

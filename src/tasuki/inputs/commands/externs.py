@@ -1,4 +1,4 @@
-"""The commands for registers, meters, value sets and CRCs. Each public method is the command of its name."""
+"""The commands for registers, meters, value sets and CRCs. A command is the method of its name."""
 
 import math
 from typing import Any
@@ -60,8 +60,9 @@ class Externs:
     def meter_array_set_rates(self, meter: str, committed: str, peak: str) -> None:
         found = self._declared.meters[full_name(meter, self._declared.meters, "meter")]
         if found.is_direct:
-            raise InputError("the meter is direct, so give each row its rates with meter_set_rates")
-        self._rates[found.name] = {None: _config(committed, peak)}
+            self._tables.give_all_rows_rates(found.binding or "", _config(committed, peak))
+        else:
+            self._rates[found.name] = {None: _config(committed, peak)}
 
     def pvs_add(self, value_set: str, value: str) -> None:
         members, number = self._value_in(value_set, value)

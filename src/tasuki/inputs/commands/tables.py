@@ -1,4 +1,4 @@
-"""The commands for tables and action profiles. Each public method is the command of its name."""
+"""The commands for tables and action profiles. A command is the method of its name."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -59,6 +59,7 @@ class _Table:
     def __init__(self, signature: p4.TableSignature, declared_rows: int) -> None:
         self.signature, self.declared_rows = signature, declared_rows
         self.default: Row | None = None
+        self.keys_of_new_rows: dict[str, Any] = {}
         self.rows: Handles[Row] = Handles("row", first=declared_rows, counts_reuses=True)
         self._reader = p4.RowReader(signature)
         self._by_key: dict[object, Row] = {}
@@ -70,7 +71,7 @@ class _Table:
             names = ", ".join(key.name for key in keys) or "none"
             raise InputError(f"{len(match_words)} keys are given, and the table's are: {names}")
         match = {key.name: _match(word, key) for key, word in zip(keys, match_words, strict=True)}
-        row = Row({"table": self.signature.name, "match": match}, calls)
+        row = Row({"table": self.signature.name, "match": match, **self.keys_of_new_rows}, calls)
         if self.signature.has_priorities:
             row.keys["priority"] = priority
         earlier = self._by_key.setdefault(self._key_of(row), row)
@@ -134,6 +135,12 @@ class Tables:
     def row(self, table: str, handle: str) -> Row:
         return self._table(table).rows[handle]
 
+    def give_all_rows_rates(self, table: str, config: Mapping[str, int]) -> None:
+        """A direct meter has a cell for each row that its table could hold, so later rows get them too."""
+        found = self._table(table)
+        for keys in (found.keys_of_new_rows, *(row.keys for row in found.rows)):
+            keys["meter_config"] = config
+
     def written(self) -> dict[str, Any]:
         rows = (row for table in self._tables.values() for row in (table.default, *table.rows))
         return {"table_entries": [row.written() for row in rows if row]}
@@ -155,7 +162,7 @@ class Tables:
         if found.declared_rows:
             raise InputError("the table has entries in the program, which a file cannot take out")
         self._tables[found.signature.name] = cleared = _Table(found.signature, 0)
-        cleared.default = found.default
+        cleared.default, cleared.keys_of_new_rows = found.default, found.keys_of_new_rows
 
     def table_set_default(self, table: str, action: str, *arguments: str) -> None:
         found = self._table(table)
