@@ -1,5 +1,6 @@
 """Both wheels work away from the checkout. Their dependencies are borrowed from this environment."""
 
+import itertools
 import json
 import os
 import shutil
@@ -31,13 +32,14 @@ def source(tmp_path_factory):
     return copy
 
 
-def install(project: Path, into: Path) -> list[metadata.Distribution]:
+def install(project: Path, into: Path, *extras: str) -> list[metadata.Distribution]:
     """Unpack a project's wheel, and link to the distributions that it asks for and to no others."""
     build = ["pip", "wheel", "--quiet", "--no-deps", "--no-build-isolation", "--wheel-dir", into, project]
     subprocess.run([sys.executable, "-m", *build], check=True)
     with zipfile.ZipFile(next(into.glob("*.whl"))) as wheel:
         wheel.extractall(into)
-    wanted = tomllib.loads((project / "pyproject.toml").read_text())["project"]["dependencies"]
+    declared = tomllib.loads((project / "pyproject.toml").read_text())["project"]
+    wanted = sum((declared["optional-dependencies"][extra] for extra in extras), declared["dependencies"])
     found = {}
     for requirement in map(Requirement, wanted):
         if requirement.marker is None or requirement.marker.evaluate({"extra": ""}):
@@ -51,12 +53,30 @@ def install(project: Path, into: Path) -> list[metadata.Distribution]:
     return list(found.values())
 
 
-def run(installed: Path, *arguments):
+def run(installed: Path, *arguments, module: str = "tasuki"):
     """Run the command with nothing on its path but the standard library and `installed`."""
     python = Path(sys.base_prefix) / "bin" / f"python3.{sys.version_info.minor}"
     environment = {**os.environ, "PYTHONPATH": str(installed)}
-    command = [python, "-S", "-m", "tasuki", *arguments]
+    command = [python, "-S", "-m", module, *arguments]
     return subprocess.run(command, cwd="/", env=environment, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("project", [".", "packages/client"])
+def test_each_dependency_has_a_lower_bound_that_the_lock_meets_and_grpclib_an_upper_one(project):
+    declared = tomllib.loads((ROOT / project / "pyproject.toml").read_text())["project"]
+    for written in itertools.chain(declared["dependencies"], *declared["optional-dependencies"].values()):
+        wanted = Requirement(written)
+        assert {each.operator for each in wanted.specifier} >= {
+            ">=",
+            "<" if wanted.name == "grpclib" else ">=",
+        }
+        assert metadata.version(wanted.name) in wanted.specifier
+
+
+def test_the_client_with_its_extra_has_all_that_connect_imports(source, tmp_path):
+    install(source / "packages/client", tmp_path, "connect")
+    finished = run(tmp_path, module="tasuki.wire.p4runtime.connect")
+    assert finished.returncode == 0, finished.stderr
 
 
 def test_the_wheel_runs_the_demo(source, tmp_path):
