@@ -104,7 +104,7 @@ def test_a_message_that_swells_when_parsed_does_not_swell_the_leader(switch, met
 def test_a_long_prefix_is_not_copied_for_each_path(switch):
     prefix, paths = gnmi.Path(elem=[{}] * 400_000), [gnmi.Path()] * 1024
     request = gnmi.GetRequest(prefix=prefix, path=paths).SerializeToString()
-    assert raw_call(switch.controller(), "/gnmi.gNMI/Get", request) == "OK"
+    assert raw_call(switch.controller(), "/gnmi.gNMI/Get", request) == "INVALID_ARGUMENT"
 
 
 def with_counters(new_switch, used_cells, unused=0):

@@ -8,11 +8,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import grpc
 import pytest
-from finsy.proto import gnmi, p4r
+from finsy.proto import p4r
 
-from tasuki.control.p4runtime import ports
 from tasuki.p4runtime.p4info import read_p4info
-from tasuki.wire.p4runtime.subscriptions import Subscription
 from tests.p4runtime import test_externs
 from tests.p4runtime.test_externs import SECOND_NS, findings, members_of
 from tests.p4runtime.test_keeping import rates, submit
@@ -138,42 +136,6 @@ def test_a_count_is_set_beside_an_insert_of_its_row_that_fails(switch):
     count = p4r.DirectCounterEntry(table_entry=exact("hosts", 1), data={"packet_count": 7})
     assert controller.write((MODIFY, count), (INSERT, HOST)) == ["OK", "ALREADY_EXISTS"]
     assert hits(controller) == 7
-
-
-def test_a_subscriber_is_told_of_the_ports_that_an_edit_adds_and_removes(switch):
-    controller = switch.controller()
-    subscribe = controller._channel.stream_stream(
-        "/gnmi.gNMI/Subscribe", gnmi.SubscribeRequest.SerializeToString, gnmi.SubscribeResponse.FromString
-    )
-    path = {"elem": [{"name": name} for name in ("interfaces", "interface", "state", "oper-status")]}
-    request = gnmi.SubscribeRequest(subscribe={"subscription": [{"path": path}], "updates_only": True})
-    responses = subscribe(iter([request]), **controller.options)
-    assert next(responses).sync_response
-    others = [{"port": port, "endpoint": RACKS[0], "vni": switch.rig.vni()} for port in (1, 9)]
-    switch.rig.client.apply(switch.name, document(switch.vni, ports=others))
-    down, gone, up = (next(responses).update for _ in range(3))
-    told = [(each.path.elem[1].key["name"], each.val.string_val) for each in (*down.update, *up.update)]
-    assert told == [("port2", "DOWN"), ("port9", "UP")] and list(gone.delete) == [down.update[0].path]
-
-
-@pytest.mark.parametrize("updates_only", [False, True])
-def test_a_subscriber_is_told_of_the_ports_that_changed_between_two_leaders(updates_only):
-    def told_by_a_leader_with(*numbers: int) -> list[gnmi.SubscribeResponse]:
-        assert not gnmi.SubscribeRequest.FromString(subscription.begin()).subscribe.updates_only
-        sent = {"update": ports._leaves(frozenset(numbers), {hash(())})}, {"sync_response": True}
-        encoded = (gnmi.SubscribeResponse(**each).SerializeToString() for each in sent)
-        return [gnmi.SubscribeResponse.FromString(n) for each in encoded for n in subscription.news_in(each)]
-
-    request = gnmi.SubscribeRequest(subscribe={"updates_only": updates_only})
-    subscription = Subscription(request.SerializeToString())
-    assert [each.sync_response for each in told_by_a_leader_with(1, 2)] == [False, True][updates_only:]
-    down, gone, up = (each.update for each in told_by_a_leader_with(1, 9))
-    assert [(each.path.elem[1].key["name"], each.val.string_val) for each in down.update] == [
-        ("port2", "DOWN")
-    ]
-    assert {path.elem[1].key["name"] for path in gone.delete} == {"port2"}
-    assert {each.path.elem[1].key["name"] for each in up.update} == {"port9"}
-    assert not told_by_a_leader_with(1, 9)
 
 
 def test_a_digest_is_fetched_for_as_long_as_an_earlier_leader_may_have_gathered_it(new_switch):

@@ -8,6 +8,7 @@ profiles      the same for members and groups
 replication   the same for multicast groups and clone sessions
 arrays        which cells of a counter or a register a message is about
 packets       packet-in and packet-out, with their metadata
+interfaces    the ports, as gNMI shows them
 arbitration   which controller is the primary
 values        byte strings, and the errors that the specification gives
 ```

@@ -12,7 +12,7 @@ listening  which roles get packet-ins and digests, and who reads for each
 reading    packet-ins and digests, from the nodes' queues to one role's stream
 gathering  digests, into one stream's lists
 notifying  idle time-outs
-ports      the little of gNMI by which controllers find a switch's ports
+ports      the gNMI calls by which controllers find a switch's ports
 ```
 """
 

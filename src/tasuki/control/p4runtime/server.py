@@ -59,6 +59,7 @@ _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
     service.SET_PIPELINE: configs.set_pipeline,
     service.GET_PIPELINE: configs.get_pipeline,
     service.CAPABILITIES: _capabilities,
+    calls.GNMI_CAPABILITIES: ports.capabilities,
     calls.GET_PORTS: ports.get,
     calls.WATCH_PORTS: ports.subscribe,
 }

@@ -22,12 +22,14 @@ from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveEcho
 from tasuki.wire.listener import Listener, tcp_listener
-from tasuki.wire.p4runtime import externs, service
+from tasuki.wire.p4runtime import calls, externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Query
 from tasuki.wire.p4runtime.service import ElectionId
 
 MOST_STRANGERS = 32
 _ENTITIES_PER_RESPONSE = 500
+_LARGEST_REQUEST_BYTES = 1 << 32
+"""All that gRPC can frame, since only a trusted peer is read."""
 _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
 _LEAVING = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.LEAVING_URL))
 
@@ -87,8 +89,9 @@ class P4RuntimeServer:
         """Checks the caller before any of its message is read, and turns errors into statuses."""
         failure: BaseException | None = None
         try:
-            self._require_trust(call)
-            await handler(call)
+            with calls.ending_as_cancelled(call):
+                self._require_trust(call)
+                await handler(call)
         except* TasukiError as failures:
             failure = failures.exceptions[0]
         if isinstance(failure, TasukiError):
@@ -106,7 +109,7 @@ class P4RuntimeServer:
         try:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(call, client))
-                async for request in call:
+                while (request := await _next_request(call)) is not None:
                     self._hear(client, request)
                 speaking.cancel()
         finally:
@@ -204,11 +207,11 @@ class P4RuntimeServer:
 
     @staticmethod
     async def _capabilities(call: _Call) -> None:
-        await call.recv_message()
+        await _next_request(call)
         await _send(call, p4r.CapabilitiesResponse(p4runtime_api_version=service.API_VERSION))
 
     async def _receive(self, call: _Call) -> Any:
-        request = await call.recv_message()
+        request = await _next_request(call)
         if request is None:
             raise InputError("The call has no request.")
         self._check_device(request.device_id)
@@ -239,6 +242,11 @@ class P4RuntimeServer:
 def _owe_answer(client: Client, fed: Fed) -> None:
     client.owed_answers.append(externs.pack(fed))
     client.wake.set()
+
+
+async def _next_request(call: _Call) -> Any:
+    encoded = await calls.receive(call, _LARGEST_REQUEST_BYTES)
+    return None if encoded is None else calls.parse(call._recv_type, encoded)
 
 
 async def _send(call: _Call, message: object) -> None:

@@ -1,7 +1,9 @@
 """gRPC as tenants' controllers reach it. Messages stay bytes here, so that a relay need not open them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+import contextlib
+import zlib
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import lru_cache, partial
 from typing import Any, TypeVar, cast
 
@@ -41,6 +43,9 @@ REQUEST_TIMEOUT_S = ANSWER_TIMEOUT_S = 60.0
 LARGEST_TRAILERS_BYTES = 16 << 20
 """Room for the status of each update in the largest batch."""
 
+GNMI_CAPABILITIES = Method(
+    "Capabilities", Cardinality.UNARY_UNARY, gnmi.CapabilityRequest, gnmi.CapabilityResponse, "gnmi.gNMI"
+)
 GET_PORTS = Method("Get", Cardinality.UNARY_UNARY, gnmi.GetRequest, gnmi.GetResponse, "gnmi.gNMI")
 WATCH_PORTS = Method(
     "Subscribe", Cardinality.STREAM_STREAM, gnmi.SubscribeRequest, gnmi.SubscribeResponse, "gnmi.gNMI"
@@ -52,6 +57,7 @@ METHODS = (
     service.SET_PIPELINE,
     service.GET_PIPELINE,
     service.CAPABILITIES,
+    GNMI_CAPABILITIES,
     GET_PORTS,
     WATCH_PORTS,
 )
@@ -66,6 +72,8 @@ _LARGEST_BYTES = {
 WINDOWS = Configuration(http2_stream_window_size=256 << 10, http2_connection_window_size=4 << 20)
 
 _FRAME_BYTES = 5
+_GZIP_OR_DEFLATE = 32 + zlib.MAX_WBITS
+"""With this window size, zlib takes either of the formats in which gRPC compresses."""
 _LONGEST_MESSAGE_IN_STATUS = 300
 MOST_EXPLAINED_ERRORS = 10
 
@@ -112,7 +120,11 @@ class GrpcConnection(asyncio.Protocol):
         self._transport: asyncio.BaseTransport | None = None
 
     def __mapping__(self) -> dict[str, Handler]:
-        return {m.path: Handler(partial(self._serve, m), m.cardinality, bytes, bytes) for m in METHODS}
+        return {m.path: Handler(partial(self._handle, m), m.cardinality, bytes, bytes) for m in METHODS}
+
+    async def _handle(self, method: Method, call: Call) -> None:
+        with ending_as_cancelled(call):
+            await self._serve(method, call)
 
     def close(self) -> None:
         if self._transport:
@@ -161,18 +173,49 @@ def has_lost_its_relay(call: Call) -> bool:
     return bool(header(call, RELAYED)) and call._stream._transport.is_closing()
 
 
-async def receive(call: Call) -> bytes | None:
-    """Return the call's next message, or None after its last. grpclib would take one of any length."""
+@contextlib.contextmanager
+def ending_as_cancelled(call: Stream[Any, Any]) -> Iterator[None]:
+    """A handler may fail or finish just as its caller leaves, for which grpclib would log a traceback."""
+    try:
+        yield
+    finally:
+        if call._stream.wrapper and call._stream.wrapper.cancelled:
+            raise asyncio.CancelledError
+
+
+async def receive(call: Stream[Any, Any], largest_bytes: int | None = None) -> bytes | None:
+    """Return the call's next message, or None after its last. By default its method sets the limit.
+
+    grpclib would take a message of any length, and none that is compressed.
+    """
     frame = await call._stream.recv_data(_FRAME_BYTES)
     if not frame:
         return None
     is_compressed, size_bytes = frame[0], int.from_bytes(frame[1:])
-    if is_compressed:
-        raise GRPCError(Status.UNIMPLEMENTED, "Messages cannot be compressed.")
-    if size_bytes > (largest_bytes := _LARGEST_BYTES.get(call._method_name, LARGEST_IN_A_STREAM_BYTES)):
+    largest_bytes = largest_bytes or _LARGEST_BYTES.get(call._method_name, LARGEST_IN_A_STREAM_BYTES)
+    _require_size(size_bytes, largest_bytes)
+    message = await call._stream.recv_data(size_bytes)
+    if not is_compressed:
+        return message
+    if largest_bytes > LARGEST_QUESTION_BYTES:  # That much would hold up the event loop.
+        return await asyncio.to_thread(_decompressed, message, largest_bytes)
+    return _decompressed(message, largest_bytes)
+
+
+def _decompressed(compressed: bytes, largest_bytes: int) -> bytes:
+    decompressor = zlib.decompressobj(_GZIP_OR_DEFLATE)
+    with contextlib.suppress(zlib.error):
+        message = decompressor.decompress(compressed, largest_bytes + 1)
+        _require_size(len(message), largest_bytes)
+        if decompressor.eof and not decompressor.unused_data:
+            return message
+    raise GRPCError(Status.UNIMPLEMENTED, "A compressed message must be one whole stream of gzip or deflate.")
+
+
+def _require_size(size_bytes: int, largest_bytes: int) -> None:
+    if size_bytes > largest_bytes:
         largest = f"{largest_bytes >> 20} MiB" if largest_bytes >> 20 else f"{largest_bytes >> 10} KiB"
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A message of this call may have {largest}.")
-    return await call._stream.recv_data(size_bytes)
 
 
 async def receive_request(call: Call) -> bytes:

@@ -28,11 +28,10 @@ from grpclib.exceptions import GRPCError
 from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.p4runtime.arbitration import election_id_of
 from tasuki.wire.directory import Address
-from tasuki.wire.p4runtime import calls, parcels, service
+from tasuki.wire.p4runtime import calls, parcels, service, subscriptions
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.wire.p4runtime.parcels import Positions
 from tasuki.wire.p4runtime.service import Method
-from tasuki.wire.p4runtime.subscriptions import Subscription
 from tasuki.wire.peers import require_listener
 
 PATIENCE_S = 30.0
@@ -241,8 +240,21 @@ class Relay:
         metadata = {**metadata, calls.IDEMPOTENCY_KEY: key}
         if method is service.STREAM:
             await self._forward_stream(call, metadata)
+        elif method is calls.WATCH_PORTS:
+            await subscriptions.serve(call, partial(self._watch_ports, metadata))
         else:
             await self._forward_request(method, call, metadata, first_sent_s)
+
+    async def _watch_ports(self, metadata: Metadata, ports: subscriptions.Ports) -> None:
+        async def attempt() -> None:
+            async with (
+                self._at_leader(metadata) as leader,
+                leader.call(calls.WATCH_PORTS, metadata) as upstream,
+            ):
+                await upstream.send_message(subscriptions.OF_EVERY_PORT, end=True)
+                await ports.follow(upstream)
+
+        await _patiently(attempt, lasts=True)
 
     # Calls with one request
 
@@ -250,8 +262,6 @@ class Relay:
         self, method: Method, call: Call, metadata: Metadata, first_sent_s: float
     ) -> None:
         request, has_begun = await calls.receive_request(call), False
-        subscription = Subscription(request) if method is calls.WATCH_PORTS else None
-        send = calls.send if subscription else calls.send_answer
 
         async def attempt() -> None:
             nonlocal has_begun
@@ -261,21 +271,16 @@ class Relay:
                     await session.is_in_place.wait()
                 age = {calls.IDEMPOTENCY_AGE: str(max(0, round(time.time() - first_sent_s)))}
                 async with leader.call(method, {**metadata, **age}) as upstream:
-                    await upstream.send_message(subscription.begin() if subscription else request, end=True)
+                    await upstream.send_message(request, end=True)
                     async for last in upstream:
                         if method.cardinality.server_streaming:
                             has_begun = True
-                            for message in subscription.news_in(last) if subscription else [last]:
-                                await send(call, message)
+                            await calls.send_answer(call, last)
             if last is not None and not method.cardinality.server_streaming:
-                await send(call, last)
+                await calls.send_answer(call, last)
 
         # To repeat half a read would give some entries twice.
-        await _patiently(
-            attempt,
-            may_repeat=lambda: not (has_begun and method is service.READ),
-            lasts=method is calls.WATCH_PORTS,
-        )
+        await _patiently(attempt, may_repeat=lambda: not has_begun)
 
     # Streams
 
