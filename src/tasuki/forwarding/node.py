@@ -14,7 +14,11 @@ TICK_S = 0.05
 
 SHED_EXCESS = "shed_excess"
 """Those of the packets counted as `over_demand` that never entered."""
-NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS)
+DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
+DIGEST_CHANGED, DIGEST_SWITCH_FAILURE = "digest_changed", "digest_switch_failure"
+LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_UNREAD)
+"""These count digests, and not packets."""
+NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS, *LOST_DIGESTS)
 """All other counts in a report are of drops."""
 
 
@@ -236,6 +240,9 @@ class NodeReport:
     """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
     registers: Mapping[str, Holding] = field(default_factory=dict)
     """Each that the node has cells of or votes for, also where it only keeps those."""
+    queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
+    queued_digests: Mapping[str, int] = field(default_factory=dict)
+    """By deployment, what waits for a controller: packet-ins at an endpoint, and digests at a switch."""
     still_idle: tuple[str, ...] = ()
     """On its way to the leader: the segments whose `idle_counters` are as in the stream's last report."""
 
