@@ -1,21 +1,110 @@
-"""What a rollout costs the deployments whose spare copies it reprograms. It is a known issue."""
+"""Make before break: no planned change leaves a register's owner alone, if a switch can keep its cells."""
+
+from collections.abc import Callable
+from dataclasses import replace
 
 import pytest
 
+from tasuki.fabric import Fabric, StageUse
+from tasuki.rollout import AdminState, intent, standbys
 from tests.rollout.scenario import Scenario
+from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_full_links import fabric
 
+REGISTER = "a:r0"
 
-@pytest.mark.xfail(reason="A standby's switch is reprogrammed before it has a successor.", strict=True)
-def test_a_register_outlasts_one_pause_while_another_deployment_is_rolled_out():
-    cluster = Scenario(fabric("wd9 de9 wg9 ge9 wh9 he9", "dgh", from_rack="w", to_rack="e"))
+
+def three_hosts() -> Fabric:
+    return fabric("wd9 de9 wg9 ge9 wh9 he9", "dgh", from_rack="w", to_rack="e")
+
+
+def counting_on(made: Fabric) -> Scenario:
+    cluster = Scenario(made)
     cluster.deploy("a", "X", blocks=1, pps=1)
+    return cluster
 
-    def holders() -> tuple[str, ...]:
-        return cluster.leader.state.current("a").routing.holders["a:r0"]
 
+def holders(cluster: Scenario) -> tuple[str, ...]:
+    return cluster.leader.state.current("a").routing.holders[REGISTER]
+
+
+def has_a_cells_only_standby(cluster: Scenario) -> bool:
+    return REGISTER in cluster.leader.state.current("a").routing.cells_only
+
+
+def never_alone_until(cluster: Scenario, reached: Callable[[], bool]) -> None:
+    def look() -> bool:
+        assert len(holders(cluster)) == 2
+        return reached()
+
+    cluster.until(look)
+
+
+def amid_anothers_rollout() -> Scenario:
+    cluster = counting_on(three_hosts())
+    copies = set(holders(cluster))
     assert cluster.submit("b", "x", blocks=1, pps=1) is None
-    cluster.until(lambda: len(holders()) == 1 and cluster.situation.reprogramming())
-    cluster.fail_node(holders()[0], "pause", 20)
+    never_alone_until(
+        cluster, lambda: bool(copies & set(cluster.situation.switches_in(AdminState.REPROGRAMMING)))
+    )
+    assert has_a_cells_only_standby(cluster)
+    return cluster
+
+
+def test_a_register_has_a_standby_throughout_anothers_rollout():
+    cluster = amid_anothers_rollout()
+    never_alone_until(
+        cluster, lambda: cluster.deployment("b").live_version and not has_a_cells_only_standby(cluster)
+    )
+    expect_counting_to_go_on(cluster)
+
+
+def test_a_register_outlasts_one_pause_while_another_deployment_is_rolled_out():
+    cluster = amid_anothers_rollout()
+    cluster.fail_node(holders(cluster)[0], "pause", 20)
     cluster.wait(5)
     assert not cluster.leader.state.current("a").routing.stranded
+
+
+def test_the_owners_crash_during_anothers_rollout_undoes_no_count():
+    cluster = amid_anothers_rollout()
+    cluster.fail_node(holders(cluster)[0], "kill", 3)
+    cluster.wait(5)
+    expect_counting_to_go_on(cluster)
+    cluster.promises.check_histories(cluster.stored)
+
+
+def test_a_drain_of_a_copy_that_fits_nowhere_else_leaves_the_cells_on_a_smaller_switch():
+    made = three_hosts()
+    small = replace(made.switches["h"].model, name="small", stages=1, tables_per_stage=0)
+    cluster = counting_on(
+        replace(made, switches={**made.switches, "h": replace(made.switches["h"], model=small)})
+    )
+    cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
+    never_alone_until(cluster, lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
+    assert holders(cluster) == ("g", "h")
+    expect_counting_to_go_on(cluster)
+
+
+def test_a_switch_with_no_sram_keeps_no_cells_and_the_drain_goes_on():
+    cluster = counting_on(fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e"))
+    cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
+    assert holders(cluster) == ("g",)
+
+
+@pytest.mark.parametrize("spare_blocks", [0, 1])
+def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
+    cluster = amid_anothers_rollout()
+    situation, standby = cluster.situation, holders(cluster)[1]
+    model = cluster.fabric.switches[standby].model
+    used = StageUse(sram_blocks=model.stages * model.sram_blocks_per_stage - 1 - spare_blocks)
+    reports = {
+        **situation.observed.reports,
+        standby: replace(situation.observed.reports[standby], stages=(used,)),
+    }
+    situation = replace(situation, observed=type(situation.observed)(reports=reports))
+    own = situation.state.target(cluster.deployment("a"))
+    other = replace(own, build=cluster.build("c", "X", blocks=1))
+    assert standby not in standbys.free_sram_blocks(situation, own)
+    assert standbys.free_sram_blocks(situation, other).get(standby) == (None if spare_blocks else 0)

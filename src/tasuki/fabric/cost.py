@@ -30,8 +30,11 @@ def table_blocks(table: p4.Table, program: p4.Program) -> tuple[int, int]:
 
 
 def array_need(array: p4.Array) -> ArrayNeed:
-    cell_bits = _CELL_BITS.get(array.kind, max(1, array.bits))
-    return ArrayNeed(array.name, _blocks(array.size * cell_bits, SRAM_BLOCK_BITS))
+    return ArrayNeed(array.name, array_blocks(array.size, _CELL_BITS.get(array.kind, array.bits)))
+
+
+def array_blocks(cells: int, cell_bits: int) -> int:
+    return _blocks(cells * max(1, cell_bits), SRAM_BLOCK_BITS)
 
 
 def needs_of(program: p4.Program) -> Needs:

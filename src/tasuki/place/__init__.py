@@ -32,6 +32,7 @@ from tasuki.place.model import (
     Witness,
     each_copy,
     most_route_entries,
+    register_blocks,
     single_failures,
 )
 from tasuki.place.network import FAR, Network
@@ -75,6 +76,7 @@ __all__ = [
     "pinned_by",
     "place",
     "refusal_of",
+    "register_blocks",
     "roomier_limits",
     "route",
     "single_failures",

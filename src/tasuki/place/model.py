@@ -17,6 +17,7 @@ from tasuki.fabric import (
     stage_use,
     sum_stage_use,
 )
+from tasuki.fabric.cost import array_blocks
 from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
@@ -49,6 +50,11 @@ def most_route_entries(fabric: Fabric, node: str) -> int:
     return min(switch.model.route_entries, TAGS) if switch else TAGS
 
 
+def register_blocks(register: Register) -> int:
+    """How many SRAM blocks a register's cells take."""
+    return array_blocks(register.size, register.width_bits)
+
+
 @dataclass(frozen=True, slots=True)
 class ChainSegment:
     """Two segments with one `id` are the same tables: a copy of one serves as a copy of the other."""
@@ -56,6 +62,10 @@ class ChainSegment:
     id: str
     needs: Needs
     registers: tuple[Register, ...] = ()
+
+    @property
+    def register_blocks(self) -> int:
+        return sum(map(register_blocks, self.registers))
 
     @property
     def makes_copies(self) -> bool:
@@ -302,15 +312,16 @@ class Occupancy:
         return replace(
             self,
             stages=stages,
-            load=_added(self.load, other.load),
-            spare_load=_added(self.spare_load, other.spare_load),
-            route_entries=_added(self.route_entries, other.route_entries),
-            crossings=_added(self.crossings, other.crossings),
+            load=added(self.load, other.load),
+            spare_load=added(self.spare_load, other.spare_load),
+            route_entries=added(self.route_entries, other.route_entries),
+            crossings=added(self.crossings, other.crossings),
             pinned=self.pinned | other.pinned,
         )
 
 
-def _added(first: Mapping[_Key, _Amount], second: Mapping[_Key, _Amount]) -> dict[_Key, _Amount]:
+def added(first: Mapping[_Key, _Amount], second: Mapping[_Key, _Amount]) -> dict[_Key, _Amount]:
+    """Adds up two mappings, key by key."""
     total = dict(first.items())
     for key, amount in second.items():
         total[key] = total.get(key, 0) + amount
@@ -385,3 +396,5 @@ class Routing:
     side_paths: SidePaths = field(default_factory=SidePaths)
     arbiters: Mapping[str, str] = field(default_factory=dict)
     """The arbiter of each register that has a standby."""
+    cells_only: Mapping[str, str] = field(default_factory=dict)
+    """The standby of each register, where it keeps the cells but has no copy of their segment."""

@@ -154,6 +154,7 @@ class RouteJob:
     reserved: Load | None = None
     side_paths: SidePaths | None = None
     is_explicit: bool = False
+    free_sram_blocks: Mapping[str, int] | None = None
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -172,6 +173,7 @@ class RouteJob:
                 without_bypasses=self.without_bypasses,
                 reserved=self.reserved,
                 side_paths=self.side_paths,
+                free_sram_blocks=self.free_sram_blocks,
             )
 
         routing = route_along(self.primary)

@@ -21,7 +21,7 @@ from tasuki.place import (
     pairs_without_an_endpoint,
     single_failures,
 )
-from tasuki.rollout import buffering, custody, rest, schedule
+from tasuki.rollout import buffering, custody, rest, schedule, standbys
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
@@ -646,14 +646,19 @@ class Router:
             job = unscheduled
             routing = yield from self._route_with_cells(situation, release, job)
         # Routes with fewer backups are better than none, and than a later generation that has no entries.
+        # So are routes with no cells-only standby.
+        lacked_entries = job.without_bypasses
         while True:
             first_tags = _allocate_tags(situation, deployment, routing)
             shortages = first_tags.reasons if isinstance(first_tags, Refusal) else ()
             shortages += unreserved_entries(situation, deployment, release, routing)
             full = job.without_bypasses.union(reason.subjects[0] for reason in shortages)
-            if full == job.without_bypasses:
+            if full != job.without_bypasses:
+                job = replace(job, without_bypasses=full)
+            elif shortages and routing.cells_only:
+                job = replace(job, without_bypasses=lacked_entries, free_sram_blocks=None)
+            else:
                 break
-            job = replace(job, without_bypasses=full)
             routing = yield from self._route_with_cells(situation, release, job)
         if isinstance(first_tags, Refusal):
             return first_tags
@@ -785,6 +790,7 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,
         side_paths=release.placement.side_paths,
+        free_sram_blocks=standbys.free_sram_blocks(situation, release),
     )
 
 

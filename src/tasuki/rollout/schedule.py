@@ -85,7 +85,9 @@ def explicit_routes(chain: Chain, routing: Routing) -> ExplicitRoutes:
     hosts = []
     for index, segment in enumerate(chain.segments):
         if segment.registers:
-            hosts.append(routing.holders.get(segment.registers[0].id, ()))
+            register = segment.registers[0].id
+            holders = routing.holders.get(register, ())
+            hosts.append(holders[:1] if register in routing.cells_only else holders)
         else:
             hosts.append(tuple(sorted({route.path[route.runs[index]] for route in routes})))
     return ExplicitRoutes(_shape_of(chain), tuple(hosts), routes, routing.side_paths, routing.load)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase, Pipeline
-from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest
+from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -665,6 +665,8 @@ def _detour(
     if current and not allow_drops and (reasons := needless_harm(trial, current, after)):
         return reasons
     if reasons := custody.pinned_by(trial, current, after, switches):
+        return reasons
+    if reasons := standbys.lost_standbys(trial, before.routing, after.routing, switches):
         return reasons
     release, crossed = state.release(after.release), sorted(before.routing.carrying & switches)
     is_to_last = not switches.isdisjoint(state.under_maintenance())

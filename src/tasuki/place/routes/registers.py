@@ -26,13 +26,20 @@ Holders = Mapping[str, tuple[str, ...]]
 
 @dataclass(frozen=True, slots=True)
 class Hosts:
-    """The copies of a segment that may run it. With registers, the owner is the only active one."""
+    """The copies of a segment that may run it. With registers, the owner is the only active one.
+
+    An owner with no other copy for a `standby` may have a switch that keeps its `cells_only`.
+    """
 
     active: tuple[str, ...]
     standby: str | None = None
+    cells_only: str | None = None
+
+    def runners(self) -> tuple[str, ...]:
+        return (*self.active, self.standby) if self.standby else self.active
 
     def holders(self) -> tuple[str, ...]:
-        return (*self.active, self.standby) if self.standby else self.active
+        return (*self.active, self.cells_only) if self.cells_only else self.runners()
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,9 +156,9 @@ def replicate(
 
     The writes keep to the known path if they can. Otherwise they may go round whatever the witness needs.
     """
-    if hosts.standby is None:
+    if not (standby := hosts.standby or hosts.cells_only):
         return None
-    fabric, ends = finder.view.network.fabric, (hosts.active[0], hosts.standby)
+    fabric, ends = finder.view.network.fabric, (hosts.active[0], standby)
 
     def beside(writes: Path | None) -> Replication | None:
         witness = writes and find_witness(finder, writes, racks, known_witness)
@@ -172,9 +179,9 @@ def replicate(
 
 
 def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
-    """Gives each holder a `Run`, reachable or not: a node keeps cells only while an entry names them."""
+    """Gives each copy that holds a register a `Run`, even if no packet can reach it: that names its cells."""
     for index, segment in enumerate(chain.segments):
-        for node in hosts[index].holders() if segment.registers else ():
+        for node in hosts[index].runners() if segment.registers else ():
             if not graph.runs(node, index):
                 graph.add(node, Run(index, standby=node == hosts[index].standby))
 

@@ -1,6 +1,7 @@
 """Puts ECMP paths, backups and register routes together into a generation."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 
 from tasuki.fabric import Reason
 from tasuki.place.model import (
@@ -14,6 +15,7 @@ from tasuki.place.model import (
     Route,
     Routing,
     SidePaths,
+    added,
 )
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
@@ -24,6 +26,7 @@ from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Replication, Stream
+from tasuki.place.routes.standbys import find_cells_only_standby
 from tasuki.place.routes.traffic import (
     WRITES,
     EcmpPath,
@@ -48,6 +51,7 @@ def route(
     without_bypasses: frozenset[str] = frozenset(),
     reserved: Load | None = None,
     side_paths: SidePaths | None = None,
+    free_sram_blocks: Mapping[str, int] | None = None,
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
@@ -59,6 +63,9 @@ def route(
     switches `without_bypasses`, which have no entries to spare, even if a hop then has no backup.
     Packets that need another pass go back within the placement's `reserved` load, if they can.
     They and the writes of registers keep to the `side_paths` that are usable, as packets do to `primary`.
+
+    With `free_sram_blocks`, an owner that has no other copy gets a cells-only standby. A switch that is not
+    listed there has room for all the chain's registers.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
@@ -71,6 +78,8 @@ def route(
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
         draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
         draft.lay(primary_paths, known=primary_paths, before={}, side=side_paths)
+    if free_sram_blocks is not None:
+        draft.add_cells_only_standbys(free_sram_blocks)
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
 
@@ -122,6 +131,7 @@ class _Draft:
         self._finder = Pathfinder(view, chain, occupancy)
         self._replications: list[Replication | None] = []
         self._load: Loads = {}
+        self._cells_only_load: Loads = {}
         self.ecmp_paths: list[EcmpPath] = []
         self._ways_back: list[Path | None] = []
 
@@ -217,6 +227,26 @@ class _Draft:
             ledger.add(load, -1)
         ledger.add({link: max(0.0, mbps - self._load.get(link, 0.0)) for link, mbps in writes_before.items()})
 
+    def add_cells_only_standbys(self, free_sram_blocks: Mapping[str, int]) -> None:
+        """Their writes take only what all other loads leave, and are reserved as those of backups are."""
+        ledger, free = Ledger(self._capacity_mbps, self._occupancy), dict(free_sram_blocks)
+        ledger.add(self._load)
+        for index in sorted(self._chain.stateful_segments):
+            segment, hosts = self._chain.segments[index], self._hosts[index]
+            if len(hosts.holders()) != 1:
+                continue
+            found = find_cells_only_standby(
+                self._finder, ledger, self._traffic, segment, hosts, self._holders, free
+            )
+            if found is None:
+                continue
+            self._hosts[index], self._replications[index] = found
+            writes, mbps = found[1].writes, registers.writes_mbps(segment, self._traffic)
+            add_load(self._cells_only_load, writes, mbps)
+            ledger.add(dict.fromkeys(pairwise(writes), mbps))
+            if writes[-1] in free:
+                free[writes[-1]] -= segment.register_blocks
+
     def _charge(self, load: Load) -> None:
         for link, mbps in load.items():
             if link in self._capacity_mbps:
@@ -266,7 +296,7 @@ class _Draft:
                 *failures.backups,
             ),
             load=self._load,
-            spare_load=failures.spare_load,
+            spare_load=added(failures.spare_load, self._cells_only_load),
             stranded=(
                 *reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths),
                 *self._missing_ways_back(),
@@ -274,6 +304,12 @@ class _Draft:
             warnings=tuple(warnings),
             copiers=graph.hosts_of({i for i, each in enumerate(self._chain.segments) if each.makes_copies}),
             side_paths=self._side_paths(),
+            cells_only={
+                register.id: hosts.cells_only
+                for segment, hosts in zip(self._chain.segments, self._hosts, strict=True)
+                if hosts.cells_only
+                for register in segment.registers
+            },
             arbiters={
                 register.id: found.witness.arbiter
                 for segment, found in zip(self._chain.segments, self._replications, strict=True)

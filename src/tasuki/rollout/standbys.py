@@ -1,0 +1,81 @@
+"""Make before break: no planned change leaves a register's owner alone, if any switch could keep its cells.
+
+The routes that avoid a switch give each register another standby, and `custody.py` keeps the old one until
+the new one has the cells. Where no other copy of the segment is usable, the new standby keeps only the cells.
+It takes SRAM that the switch's pipeline leaves free. A switch is drained before it gets another pipeline, so
+those cells need no reservation, and are in no placement's way.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
+
+from tasuki.fabric import Reason
+from tasuki.place import Routing, register_blocks
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Generation, Release, State
+
+
+def free_sram_blocks(situation: Situation, release: Release) -> Mapping[str, int] | None:
+    """Give the free blocks of each switch that lacks room for all of a release's registers together.
+
+    Return None if the release is to have no standby.
+    """
+    chain = release.chain
+    if chain.service.copies == 1 or not chain.stateful_segments:
+        return None
+    free = Counter(_beside_the_pipelines(situation))
+    own = {register.id for segment in chain.segments for register in segment.registers}
+    for (switch, register), blocks in dict(_cells_kept(situation.state)).items():
+        if register not in own:
+            free[switch] -= blocks
+    needed_blocks = sum(segment.register_blocks for segment in chain.segments)
+    return {switch: blocks for switch, blocks in free.items() if blocks < needed_blocks}
+
+
+def _beside_the_pipelines(situation: Situation) -> Mapping[str, int]:
+    known = situation.known_of_switches()
+    if _beside_the_pipelines not in known:
+        free = known[_beside_the_pipelines] = {}
+        for name, switch in situation.fabric.switches.items():
+            report = situation.observed.reports.get(name)
+            used = sum(stage.sram_blocks for stage in report.stages) if report else 0
+            free[name] = switch.model.stages * switch.model.sram_blocks_per_stage - used
+    found: Mapping[str, int] = known[_beside_the_pipelines]
+    return found
+
+
+def _cells_kept(state: State) -> Iterator[tuple[tuple[str, str], int]]:
+    """Yield a switch and a register, with its blocks, wherever the cells may lie outside any pipeline."""
+    for generation in state.generations.values():
+        release = (
+            state.release(generation.release) if generation.routing.cells_only or generation.keepers else None
+        )
+        for register in release.build.registers if release else ():
+            for switch in _outside_pipelines(generation, register.id):
+                yield (switch, register.id), register_blocks(register)
+
+
+def _outside_pipelines(generation: Generation, register: str) -> Iterator[str]:
+    if standby := generation.routing.cells_only.get(register):
+        yield standby
+    for replicas in generation.keepers.get(register, ()):
+        yield from replicas.switches
+
+
+def lost_standbys(
+    situation: Situation, old: Routing, new: Routing, claimed: Collection[str]
+) -> tuple[Reason, ...]:
+    """List the registers that would be left with one holder, while it may help to wait or to claim less.
+
+    If a single switch is claimed and no other is about to return, the fabric has no room for a standby.
+    """
+    if len(situation.reprogramming().union(claimed)) == 1:
+        return ()
+    reasons = []
+    for register, holders in new.holders.items():
+        if len(holders) == 1 and len(old.holders.get(register, ())) > 1:
+            message = (
+                f"No other switch could keep the cells of {register} until those that are away have returned."
+            )
+            reasons.append(Reason("registers", message, subjects=(register,)))
+    return tuple(reasons)
