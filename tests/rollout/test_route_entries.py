@@ -2,12 +2,11 @@
 
 from dataclasses import replace
 
-import pytest
-
 from tasuki.fabric import Fabric
+from tasuki.forwarding import Import, Purpose
 from tasuki.forwarding.packets import TAGS
-from tasuki.place import Occupancy, gate
-from tasuki.rollout import intent, occupancy
+from tasuki.place import GENERATIONS, Occupancy, gate
+from tasuki.rollout import AdminState, intent, occupancy
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import kill_for_good
 from tests.rollout.test_full_links import fabric
@@ -75,13 +74,50 @@ def test_the_bypasses_of_a_repair_leave_entries_for_the_next_generation():
     cluster.until(lambda: cluster.deployment("a").live_version == 2)
 
 
-@pytest.mark.xfail(reason="No entries are reserved for handing registers over.", strict=True)
-def test_an_edit_goes_live_after_a_register_has_moved_to_switches_with_no_entry_to_spare():
+def with_few_entries(limit: int) -> Scenario:
     links = "wp99 wq99 wr99 wt99 pq99 rq99 pt99 rt99 pr99 qt99 pe99 qe99 re99 te99"
     made = fabric(links, "pqrt", a_rack="w", b_rack="e")
-    cluster = Scenario(with_entries(made, p=8, q=8, r=8, t=8))
+    return Scenario(with_entries(made, p=limit, q=limit, r=limit, t=limit))
+
+
+def test_a_register_is_refused_where_no_entry_would_be_left_for_a_hand_over():
+    assert "route_entries" in {
+        reason.code for reason in with_few_entries(8).submit("a", "X", blocks=2).reasons
+    }
+
+
+def test_an_edit_goes_live_after_a_register_has_moved_to_switches_with_no_entry_to_spare():
+    cluster = with_few_entries(10)
     cluster.deploy("a", "X", blocks=2)
     assert cluster.submit("a", "Y", blocks=9) is None
     cluster.wait(7)
     assert cluster.submit("a", "Y", blocks=9, entries="new") is None
     cluster.until(lambda: cluster.deployment("a").live_version == 3, within_s=15)
+
+
+def test_a_standby_is_drained_and_an_edit_goes_live_on_switches_with_no_entry_to_spare():
+    cluster = with_few_entries(10)
+    cluster.deploy("a", "X", blocks=2)
+    _, standby = cluster.leader.state.current("a").routing.holders["a:r0"]
+    cluster.change(intent.request_maintenance, "m", (standby,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state(standby) is AdminState.DRAINED)
+    assert cluster.submit("a", "X", blocks=2, entries="new") is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 2, within_s=15)
+
+
+def test_the_entries_of_a_flips_hand_overs_are_reserved():
+    cluster = with_few_entries(40)
+    cluster.deploy("a", "X", blocks=9)
+    old = cluster.leader.state.target(cluster.deployment("a"))
+    cluster.deploy("a", "Y", blocks=9)
+    new = cluster.leader.state.target(cluster.deployment("a"))
+    assert old.switches.isdisjoint(new.switches)
+    entries = cluster.leader.state.current("a").routing.entries
+    for host in new.switches:
+        ends = [
+            each
+            for each in entries[host]
+            if each.action == Import(new.chain.segments[0].registers, Purpose.HAND_OVER)
+        ]
+        assert len(ends) == 2
+        assert new.placement.route_entries[host] >= GENERATIONS * len(entries[host])

@@ -1,5 +1,6 @@
 """What placement is given, and what it gives back."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
@@ -18,7 +19,7 @@ from tasuki.fabric import (
     sum_stage_use,
 )
 from tasuki.fabric.cost import array_blocks
-from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
+from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
 from tasuki.split.result import Split
@@ -234,11 +235,17 @@ class Placement:
 
     @classmethod
     def of(cls, fabric: Fabric, copies: Copies, routing: "Routing") -> "Placement":
-        """Makes a routing between these copies the steady state."""
+        """Makes a routing between these copies the steady state.
+
+        A holder gets an entry for a hand-over even if this routing has none: a drain may replace its partner.
+        """
         on_switches: dict[str, int] = {}
         on_racks: dict[str, int] = {}
+        partners = Counter(end for path in routing.side_paths.writes if path for end in (path[0], path[-1]))
         for node, entries in routing.entries.items():
-            (on_switches if node in fabric.switches else on_racks)[node] = GENERATIONS * len(entries)
+            if node in routing.lasting:
+                count = len(entries) + max(0, partners[node] - sum(map(_ends_a_hand_over, entries)))
+                (on_switches if node in fabric.switches else on_racks)[node] = GENERATIONS * count
         return cls(
             copies,
             routing.routes,
@@ -265,6 +272,10 @@ class Placement:
     def primary_switches(self) -> frozenset[str]:
         """The switches that hold a copy or lie on a primary path."""
         return self.hosts().union(*(route.path for route in self.routes if route.share))
+
+
+def _ends_a_hand_over(entry: Entry) -> bool:
+    return isinstance(entry.action, Import) and entry.action.purpose is Purpose.HAND_OVER
 
 
 Placed = tuple[Chain, Placement]

@@ -23,6 +23,7 @@ from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
 from tasuki.place.routes.paths import (
+    BYPASS_SLACK_HOPS,
     SPARING,
     Ledger,
     Loads,
@@ -34,9 +35,6 @@ from tasuki.place.routes.paths import (
 )
 from tasuki.place.routes.registers import Hosts
 from tasuki.place.routes.traffic import EcmpPath, Traffic
-
-_SLACK_HOPS = 4
-"""How much longer than the distance a bypass may be, if that keeps it off new switches."""
 
 _MOST_VISITS = 128
 _MARGINS = (SPARING, Margin())
@@ -90,7 +88,6 @@ class Protector:
         self._traffic = traffic
         self._hosts = hosts
         self._shifted: dict[str, Loads] = defaultdict(dict)
-        self._closest: dict[tuple[str, str, Obstacles], Path | None] = {}
         self._idle_tails: dict[tuple[str, int, _Failure | None], NextHops] = {}
 
     def add_port(
@@ -216,7 +213,7 @@ class Protector:
         It serves only until the next generation, so no capacity is reserved for it.
         """
         standby = self._hosts[segment].standby
-        if not standby or not (path := self._finder.find(owner, standby, slack_hops=_SLACK_HOPS)):
+        if not standby or not (path := self._finder.find(owner, standby, slack_hops=BYPASS_SLACK_HOPS)):
             return ()
         unloaded = replace(course, mbps=0.0, tail_mbps=dict.fromkeys(course.tail_mbps, 0.0))
         # Going on as if the owner were dead shares the entries of its bypasses. No link is ruled out.
@@ -280,9 +277,9 @@ class Protector:
         """
         if self._closed:
             obstacles = Obstacles(obstacles.nodes | (self._closed - {goal}), obstacles.links)
-        path = self._closest_path(start, goal, obstacles)
-        if path and any(self._is_full(switch) for switch in path[1:-1]):
-            path, obstacles = self._round_full_switches(path, obstacles)
+        path = self._finder.closest(start, goal, obstacles)
+        if path:
+            path, obstacles = self._finder.round_full_switches(path, obstacles, self._graph.counts)
         shifted = self._shifted[failure.neighbour]
         for margin in _MARGINS if path and mbps else ():
             admits = self._ledger.admits(mbps, margin, shifted)
@@ -292,7 +289,7 @@ class Protector:
                     goal,
                     obstacles,
                     admits,
-                    slack_hops=_SLACK_HOPS,
+                    slack_hops=BYPASS_SLACK_HOPS,
                     most_hops=len(path) - 1 + margin.worth_hops,
                     most_visits=_MOST_VISITS,
                 )
@@ -303,22 +300,3 @@ class Protector:
         if path:
             add_load(shifted, path, mbps)
         return path
-
-    def _closest_path(self, start: str, goal: str, obstacles: Obstacles) -> Path | None:
-        key = start, goal, obstacles
-        if key not in self._closest:
-            self._closest[key] = self._finder.find(start, goal, obstacles, slack_hops=_SLACK_HOPS)
-        return self._closest[key]
-
-    def _is_full(self, switch: str) -> bool:
-        return self._graph.counts[switch] >= self._finder.most_entries(switch)
-
-    def _round_full_switches(self, path: Path, obstacles: Obstacles) -> tuple[Path, Obstacles]:
-        """Adds the full switches on a path to its obstacles, for as long as there is a way round them."""
-        while full := {switch for switch in path[1:-1] if self._is_full(switch)}:
-            more = Obstacles(obstacles.nodes | full, obstacles.links)
-            other = self._closest_path(path[0], path[-1], more)
-            if other is None:
-                break
-            path, obstacles = other, more
-        return path, obstacles

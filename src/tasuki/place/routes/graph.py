@@ -65,6 +65,7 @@ class Graph:
         groups: NextHopGroups = ()
         for node, action in zip(reversed(path), reversed(actions), strict=True):
             self.vertices.append(Vertex(node, action, groups, watched=True))
+            self.counts[node] += 1
             groups = ((0, (len(self.vertices) - 1,)),)
 
     def nodes(self) -> set[str]:

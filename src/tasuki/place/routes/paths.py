@@ -4,7 +4,7 @@ import heapq
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import cache, partial
 from itertools import pairwise
 from typing import NamedTuple
@@ -15,6 +15,9 @@ from tasuki.place.network import FAR, Network, View
 Path = tuple[str, ...]
 Link = tuple[str, str]
 Loads = dict[Link, float]
+
+BYPASS_SLACK_HOPS = 4
+"""How much longer than the distance a bypass may be, if that keeps it off new switches."""
 
 _PLENTY_OF_ENTRIES = 48
 """For each port and each segment."""
@@ -142,6 +145,7 @@ class Pathfinder:
         self._entries_wanted = len(chain.service.ports) + len(chain.segments)
         self._salt = zlib.crc32(chain.name.encode())
         self._known: dict[Link, list[Path]] = defaultdict(list)
+        self._closest: dict[tuple[str, str, Obstacles], Path | None] = {}
         self._metrics: dict[str, float] = {}
 
     def remember(self, path: Path) -> None:
@@ -191,6 +195,25 @@ class Pathfinder:
             if near:
                 self.remember(near)
         return near
+
+    def closest(self, start: str, goal: str, obstacles: Obstacles) -> Path | None:
+        """Finds a way round the obstacles. It is the same each time, so that its entries are shared."""
+        key = start, goal, obstacles
+        if key not in self._closest:
+            self._closest[key] = self.find(start, goal, obstacles, slack_hops=BYPASS_SLACK_HOPS)
+        return self._closest[key]
+
+    def round_full_switches(
+        self, path: Path, obstacles: Obstacles, entries: Mapping[str, int]
+    ) -> tuple[Path, Obstacles]:
+        """Takes a path off the switches that their `entries` fill, for as long as there is a way round."""
+        while full := {each for each in path[1:-1] if entries.get(each, 0) >= self.most_entries(each)}:
+            more = Obstacles(obstacles.nodes | full, obstacles.links)
+            other = self.closest(path[0], path[-1], more)
+            if other is None:
+                break
+            path, obstacles = other, more
+        return path, obstacles
 
     def take_again(self, path: Path, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
         """Gives an earlier path back if it has these ends, is intact, and has room for this load."""

@@ -8,7 +8,7 @@ from itertools import product
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Action, Arbiter, Export, Forward, Import, Purpose, Register, Run
-from tasuki.place.model import Chain, ChainSegment, Witness
+from tasuki.place.model import Chain, ChainSegment, Placed, Witness
 from tasuki.place.network import View
 from tasuki.place.routes.arbiters import Exposure, exposure, find_witness
 from tasuki.place.routes.graph import Graph
@@ -186,6 +186,19 @@ def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
                 graph.add(node, Run(index, standby=node == hosts[index].standby))
 
 
+def holders_at_rest(placed: Placed | None) -> Holders:
+    """Returns the owner and the standby of each register of a placement, while nothing is away."""
+    if placed is None:
+        return {}
+    chain, placement = placed
+    holders = {}
+    writes = placement.side_paths.writes or [()] * len(chain.segments)
+    for segment, copies, path in zip(chain.segments, placement.copies, writes, strict=True):
+        for register in segment.registers:
+            holders[register.id] = (copies[0].switch, *path[-1:])
+    return holders
+
+
 def hand_overs(
     chain: Chain, hosts: Sequence[Hosts], holders: Holders
 ) -> dict[tuple[str, str], list[Register]]:
@@ -204,12 +217,16 @@ def hand_overs(
 
 
 def route_hand_overs(
-    finder: Pathfinder, draining: frozenset[str], moves: Mapping[tuple[str, str], list[Register]]
+    finder: Pathfinder,
+    graph: Graph,
+    draining: frozenset[str],
+    moves: Mapping[tuple[str, str], list[Register]],
 ) -> Iterator[Stream | Reason]:
     """Yields a stream for each hand-over, or why it has none. `finder` must see the draining nodes."""
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
         if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
+            path, _ = finder.round_full_switches(path, Obstacles(draining), graph.counts)
             yield Stream(path, registers, Purpose.HAND_OVER)
         elif holder not in finder.view.absent:
             names = tuple(register.name for register in registers)

@@ -1,6 +1,7 @@
 """Puts ECMP paths, backups and register routes together into a generation."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from itertools import pairwise
 
 from tasuki.fabric import Reason
@@ -97,6 +98,7 @@ def lay_primary(
     """Routes a new placement within `max_hops`, so that it fits beside the `serving` version.
 
     The ECMP paths that are `given` are used as they are. Others follow earlier placements where they can.
+    The entries include those by which the serving version hands its registers over.
     """
     known = list(given)
     for old_chain, old in filter(None, (previous, serving)):
@@ -105,9 +107,11 @@ def lay_primary(
     # Register writes are routed first, and must leave the given paths their room.
     for port, load in loads_by_port(given, Traffic(chain)).items():
         before[port] = larger_load(load, before.get(port, {}))
-    draft = _Draft(view, chain, hosts, occupancy, {})
+    draft = _Draft(view, chain, hosts, occupancy, registers.holders_at_rest(serving))
     draft.lay(given, known=known, before=before, max_hops=chain.service.max_hops)
-    return draft.finish(Outage(), (), without_bypasses=without_bypasses)
+    routing = draft.finish(Outage(), (), without_bypasses=without_bypasses)
+    # Whether the cells can be handed over is for the rehearsal to say, which knows who has them.
+    return replace(routing, warnings=tuple(each for each in routing.warnings if each.code != "no_path"))
 
 
 class _Draft:
@@ -267,11 +271,12 @@ class _Draft:
             for port in self._traffic.endpoints
         }
         failures = Failures({}, {}, (), frozenset())
-        if with_backups:
-            failures = self._protect(graph, ecmp_paths, without_bypasses)
+        # Streams go first, so that bypasses can tell which switches have no entry left.
         for segment, found in zip(self._chain.segments, self._replications, strict=True):
             for stream in found.streams(segment.registers) if found else ():
                 stream.add_to(graph)
+        if with_backups:
+            failures = self._protect(graph, ecmp_paths, without_bypasses)
         registers.keep_cells(graph, self._chain, self._hosts)
         lasting = frozenset(graph.nodes())
         warnings = [
@@ -363,7 +368,7 @@ class _Draft:
             graph, finder, outage.draining, self._traffic.endpoints, pickups, self._chain.stateful_segments
         )
         unrouted = []
-        for found in registers.route_hand_overs(finder, outage.draining, moves):
+        for found in registers.route_hand_overs(finder, graph, outage.draining, moves):
             if isinstance(found, Stream):
                 found.add_to(graph)
             else:
