@@ -34,7 +34,7 @@ def arrives(routing, chain, ingress, way, to_port, dead):
 
 
 def fatal_failures(fabric, chain, routing):
-    """Tries every failure on every flow that has demand, and whose racks outlast that failure."""
+    """Tries every failure on every register, and on every flow with demand whose racks outlast it."""
     racks, fatal = {port.port: fabric.endpoints[port.endpoint] for port in chain.service.ports}, set()
     replicated = zip(routing.side_paths.writes, routing.side_paths.witnesses, strict=True)
     against_registers = set().union(*(stopping(fabric, *pair) for pair in replicated if pair[0]))
@@ -47,6 +47,9 @@ def fatal_failures(fabric, chain, routing):
             arrives(routing, chain, ingress, way, demand.to_port, group.nodes) for way in ingress.groups
         ]
         if group.label in against_registers or not all(outcomes):
+            fatal.add(group.label)
+    for group, holders in product(fabric.risk_groups_of(fabric.switches), routing.holders.values()):
+        if group.nodes.issuperset(holders):
             fatal.add(group.label)
     return fatal
 
@@ -100,6 +103,7 @@ def test_copies_share_a_machine_if_no_link_to_another_has_room_for_the_writes():
     fabric = fabric.on_machines({**dict.fromkeys("abe", "near"), **dict.fromkeys("xyz", "far")})
     placement = placed(fabric, chain_of([segment("s", stateful=True)], ["e", "e"]))
     assert machines_of(fabric, placement) == [{"near"}]
+    assert "machine near" in single_failures(placement.warnings)
 
 
 def test_the_gate_refuses_copies_that_share_a_machine_with_no_warning():

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import Fabric, StageUse
-from tasuki.rollout import AdminState, intent, standbys
+from tasuki.rollout import AdminState, Totals, intent, standbys
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_full_links import fabric
@@ -40,6 +40,16 @@ def never_alone_until(cluster: Scenario, reached: Callable[[], bool]) -> None:
     cluster.until(look)
 
 
+def expect_no_shown_write_lost(cluster: Scenario) -> None:
+    """The writes of packets that died with the owner may be undone, since nobody has seen those."""
+    cluster.settle()
+    first = len(cluster.promises.packets)
+    cluster.wait(1)
+    assert any(packet.delivered for packet in cluster.promises.packets[first:])
+    cluster.promises.check_histories(cluster.stored)
+    assert not cluster.leader.state.totals.get("a", Totals()).register_losses
+
+
 def amid_anothers_rollout() -> Scenario:
     cluster = counting_on(three_hosts())
     copies = set(holders(cluster))
@@ -70,8 +80,7 @@ def test_the_owners_crash_during_anothers_rollout_undoes_no_count():
     cluster = amid_anothers_rollout()
     cluster.fail_node(holders(cluster)[0], "kill", 3)
     cluster.wait(5)
-    expect_counting_to_go_on(cluster)
-    cluster.promises.check_histories(cluster.stored)
+    expect_no_shown_write_lost(cluster)
 
 
 def test_a_drain_of_a_copy_that_fits_nowhere_else_leaves_the_cells_on_a_smaller_switch():

@@ -1,10 +1,13 @@
 """Copies that have to share a machine are reported, and move apart once they can."""
 
+from dataclasses import replace
+
 from tasuki.control.views import deployments
 from tasuki.place import single_failures
 from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines
+from tests.rollout.test_lone_holders import expect_no_shown_write_lost
 
 FABRIC = machines("uvwxyz")
 HOMES = dict(zip("uvwxyz", "aabbcc", strict=True))
@@ -50,3 +53,18 @@ def test_copies_that_were_placed_during_a_maintenance_move_apart_after_it():
     holders = cluster.leader.state.current("a").routing.holders["a:r0"]
     assert len({FABRIC.machines[holder] for holder in holders}) == 2
     assert all(packet.delivered for packet in cluster.promises.packets)
+
+
+def test_cells_outlast_the_machine_that_has_every_copy():
+    switches = dict(FABRIC.switches)
+    for name in (f"{domain}-spine" for domain in "wxyz"):
+        small = replace(switches[name].model, name="small", stages=1, tables_per_stage=0)
+        switches[name] = replace(switches[name], model=small)
+    cluster = Scenario(replace(FABRIC, switches=switches))
+    cluster.deploy("a", "X", racks=(2, 4))
+    cluster.wait(1)
+    lost = sorted(node for node, machine in FABRIC.machines.items() if machine == "a")
+    for node in lost:
+        cluster.fail_node(node, "kill", 2)
+    cluster.wait(5)
+    expect_no_shown_write_lost(cluster)

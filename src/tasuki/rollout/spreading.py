@@ -15,11 +15,12 @@ from tasuki.rollout.state import Deployment, Release
 
 
 def exposed_release(situation: Situation, deployment: Deployment) -> Release | None:
-    """Return the release that serves, if it is at rest and some machine or domain could stop it."""
+    """Return the release that serves, if it is at rest and its copies may fail together."""
     current = situation.state.current(deployment.id)
     if current is None or deployment.paused or current.release != deployment.target:
         return None
-    if all(label.startswith("switch ") for label in single_failures(current.routing.warnings)):
+    labels = single_failures(current.routing.warnings)
+    if all(label.startswith("switch ") for label in labels) and not current.routing.cells_only:
         return None
     is_at_rest = not situation.reprogramming() and current.missing <= situation.switches_to_avoid()
     return situation.state.release(current.release) if is_at_rest else None

@@ -1,7 +1,7 @@
 """Make before break: no planned change leaves a register's owner alone, if any switch could keep its cells.
 
 The routes that avoid a switch give each register another standby, and `custody.py` keeps the old one until
-the new one has the cells. Where no other copy of the segment is usable, the new standby keeps only the cells.
+the new one has the cells. Where no other copy of the segment will do, the new standby keeps only the cells.
 It takes SRAM that the switch's pipeline leaves free. A switch is drained before it gets another pipeline, so
 those cells need no reservation, and are in no placement's way.
 """

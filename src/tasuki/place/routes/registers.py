@@ -28,7 +28,7 @@ Holders = Mapping[str, tuple[str, ...]]
 class Hosts:
     """The copies of a segment that may run it. With registers, the owner is the only active one.
 
-    An owner with no other copy for a `standby` may have a switch that keeps its `cells_only`.
+    In place of a `standby` that is a copy, an owner may have a switch that keeps its `cells_only`.
     """
 
     active: tuple[str, ...]

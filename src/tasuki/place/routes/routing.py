@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import pairwise
 
-from tasuki.fabric import Reason
+from tasuki.fabric import Reason, RiskGroup
 from tasuki.place.model import (
     TOLERANCE_MBPS,
     Chain,
@@ -65,8 +65,8 @@ def route(
     Packets that need another pass go back within the placement's `reserved` load, if they can.
     They and the writes of registers keep to the `side_paths` that are usable, as packets do to `primary`.
 
-    With `free_sram_blocks`, an owner that has no other copy gets a cells-only standby. A switch that is not
-    listed there has room for all the chain's registers.
+    With `free_sram_blocks`, an owner gets a cells-only standby if no other copy is as safe. A switch that is
+    not listed there has room for all the chain's registers.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
@@ -237,8 +237,6 @@ class _Draft:
         ledger.add(self._load)
         for index in sorted(self._chain.stateful_segments):
             segment, hosts = self._chain.segments[index], self._hosts[index]
-            if len(hosts.holders()) != 1:
-                continue
             found = find_cells_only_standby(
                 self._finder, ledger, self._traffic, segment, hosts, self._holders, free
             )
@@ -354,7 +352,16 @@ class _Draft:
             entrances += zip(own, protector.add_port(port, own, ways_back), strict=True)
         fabric = self._view.network.fabric
         stopping = {group for found in self._replications if found for group in found.exposure(fabric).stop}
-        return try_failures(self._view, graph, self._traffic, entrances, stopping)
+        failures = try_failures(self._view, graph, self._traffic, entrances, stopping)
+        return replace(failures, fatal=failures.fatal.union(self._with_all_holders()))
+
+    def _with_all_holders(self) -> Iterator[RiskGroup]:
+        """Yields the failures that would lose a register's cells. They count even if they take all racks."""
+        for index in self._chain.stateful_segments:
+            holders = self._hosts[index].holders()
+            for group in self._view.network.fabric.risk_groups_of(holders[:1]):
+                if group.nodes.issuperset(holders):
+                    yield group
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""

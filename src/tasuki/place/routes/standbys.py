@@ -1,11 +1,11 @@
-"""Finds a *cells-only* standby for a register whose segment has only one usable copy.
+"""Finds a *cells-only* standby for a register whose segment has no other usable copy that is as safe.
 
 Such a switch keeps the cells in SRAM that its pipeline leaves free, and votes like any standby. It cannot
-run the segment, so it gets no packets, and the owner's failure stops flows until another copy is ready.
+run the segment, so it gets no packets, and the owner's failure stops flows until a leader hands the cells to
+another copy. That costs time, where two copies on one machine could lose writes, so it is preferred to those.
 """
 
 from collections.abc import Iterator, Mapping
-from dataclasses import replace
 from itertools import islice, pairwise
 
 import numpy as np
@@ -35,12 +35,12 @@ def find_cells_only_standby(
     free_sram_blocks: Mapping[str, int],
 ) -> tuple[Hosts, Replication] | None:
     """Takes the best switch that has room for the cells, and a path with room for their writes."""
+    if not hosts.active:
+        return None
     mbps, racks = writes_mbps(segment, traffic), traffic.endpoints.values()
     has_room = ledger.admits(mbps, Margin(), {})
-    for switch in islice(
-        _candidates(finder, segment, hosts.active[0], holders, free_sram_blocks), _MOST_TRIED
-    ):
-        chosen = replace(hosts, cells_only=switch)
+    for switch in islice(_candidates(finder, segment, hosts, holders, free_sram_blocks), _MOST_TRIED):
+        chosen = Hosts(hosts.active, cells_only=switch)
         found = replicate(finder, ledger, chosen, mbps, racks, known_writes=(), known_witness=None)
         if found and (has_room is None or all(map(has_room, pairwise(found.writes)))):
             return chosen, found
@@ -50,14 +50,19 @@ def find_cells_only_standby(
 def _candidates(
     finder: Pathfinder,
     segment: ChainSegment,
-    owner: str,
+    hosts: Hosts,
     holders: Holders,
     free_sram_blocks: Mapping[str, int],
 ) -> Iterator[str]:
     network, needed_blocks = finder.view.network, segment.register_blocks
+    owner = hosts.active[0]
+    shared_risks = network.risks_shared_with([owner])
+    risks_to_beat = shared_risks[network.index[hosts.standby]] if hosts.standby else np.inf
+    if not risks_to_beat:
+        return
     have_the_cells = {switch for register in segment.registers for switch in holders.get(register.id, ())}
     prices = finder.view.hops_from_all(owner)
-    prices += _SHARED_RISK * network.risks_shared_with([owner])
+    prices += np.where(shared_risks < risks_to_beat, _SHARED_RISK * shared_risks, np.inf)
     prices += _LACKING_THE_CELLS * ~network.mask(have_the_cells) + _NEW_SWITCH * ~network.mask(
         finder.footprint
     )
