@@ -12,7 +12,7 @@ from google.protobuf import any_pb2
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule
-from tasuki.forwarding.controller_queue import Reading, Stamp
+from tasuki.forwarding import controller_queue
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.terms import Stamp
 from tasuki.wire.directory import NodeAddresses
@@ -231,9 +231,9 @@ class QueueOrder(_Query, frozen=True):
     """
 
     deployment: str
-    stamp: Stamp
+    stamp: controller_queue.Stamp
     listeners: frozenset[str]
-    reading: Reading | None = None
+    reading: controller_queue.Reading | None = None
     wait_s: float = 0.0
 
 
