@@ -1036,7 +1036,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _spoil_the_ledger("undo"),
         _spoil_the_ledger("plan"),
         lambda r: _first(r, "ledger", action="look").update(is_as_submitted=False),
-        lambda r: _first(r, "ledger", action="edit")["answer"].update(discarded_writes=7),
+        lambda r: _first(r, "ledger", action="edit")["answer"].update(discarded_rows=777),
         lambda r: _first(r, "ledger", action="repeat").update(status=422),
     ],
     "full_frames_pass": [

@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 from . import programs
 from .cluster import Answer, Api
@@ -45,6 +46,7 @@ class Ledger:
         self._programs: dict[int, str] = {}
         self._submitted: dict[int, Note] = {}
         self._rows: list[list] = []
+        self._file: list[list] = []
         self._keyed: list[tuple[str, str, Note | None, str]] = []
         self._is_paused = False
         self._unanswered: set[int] = set()
@@ -54,7 +56,8 @@ class Ledger:
 
     def work(self, stop: threading.Event) -> None:
         steps = [self._write] * 10 + [self._pause_or_resume, self._plan, self._repeat, self._undo, self._undo]
-        steps += [lambda: self._edit(keeps=True)] * 2 + [lambda: self._edit(keeps=False), self._look_back]
+        steps += [partial(self._edit, keeps=keeps) for keeps in (True, True, False, None, None)]
+        steps.append(self._look_back)
         threading.Thread(target=self._listen, daemon=True).start()
         while not stop.wait(self._rng.uniform(0, 1)):
             self._rng.choice(steps)()
@@ -76,8 +79,12 @@ class Ledger:
             body.setdefault(how, []).append(programs.row(*row))
         self._send_keyed("write", "POST", "/entries", body, changes=changes)
 
-    def _edit(self, *, keeps: bool) -> None:
+    def _edit(self, *, keeps: bool | None) -> None:
         program, rows = self._draw_version()
+        if keeps is None:  # Most rows of a file stay as they were.
+            same = {(t, key): [t, key, value] for t, key, value in self._file if t in TABLES[program]}
+            rows = list((same | {(t, key): [t, key, value] for t, key, value in rows[:2]}).values())
+        self._file = rows
         self._send_keyed(
             "edit", "PUT", "", self._body(program, rows, keeps), program=program, rows=rows, keeps=keeps
         )
@@ -113,7 +120,7 @@ class Ledger:
         cells = [cell for cell in itertools.product(TABLES[program], KEYS) if self._rng.random() < 0.4]
         return program, [[*cell, next(self._values)] for cell in cells]
 
-    def _body(self, program: str, rows: list[list], keeps: bool) -> Note:
+    def _body(self, program: str, rows: list[list], keeps: bool | None) -> Note:
         shape = programs.Shape(
             depth_of(self._fabric), register_cells=0, tables=TABLES[program], can_grow=True
         )
@@ -123,7 +130,8 @@ class Ledger:
         for port in document["ports"]:
             port["deliver_to"] = "{}:{}".format(*self._socket.getsockname())
         entries = {"table_entries": [programs.row(*row) for row in rows]}
-        return document | {"program": programs.program(shape), "entries": entries, "keep_entries": keeps}
+        document |= {"program": programs.program(shape), "entries": entries}
+        return document if keeps is None else document | {"keep_entries": keeps}
 
     def _send_keyed(self, action: str, method: str, path: str, body: Note | None, **said: object) -> None:
         key = f"{LEDGER}-{self._rng.getrandbits(64):x}"

@@ -25,12 +25,11 @@ def rule(mask: int) -> dict:
     return {"table": "rules", "match": {"a": [1, mask]}, "priority": 1, **action}
 
 
-def planned(present: dict, wanted: dict, rows: list[dict] | None = None) -> list[str]:
-    """The subjects that `plan` lists. The present version has been written to if it has `rows`."""
+def planned(present: dict, wanted: dict, last_file: dict | None = None) -> list[str]:
+    """The subjects that `plan` lists. A controller made the present version if there is a `last_file`."""
     client = SimpleNamespace(
-        versions=lambda _: [SimpleNamespace(number=1, writes=len(rows or ()))],
-        document=lambda *_, **__: json.dumps(present).encode(),
-        entries=lambda _: SimpleNamespace(table_entries=rows),
+        versions=lambda _: [SimpleNamespace(number=1)],
+        document=lambda *_, file=False, **__: json.dumps((file and last_file) or present).encode(),
     )
     return [change.subject for change in changes_from_live(client, "app", json.dumps(wanted).encode())]
 
@@ -64,9 +63,12 @@ def test_presets_beside_keep_entries_are_a_change_and_its_rows_are_not():
     ]
 
 
-def test_a_row_whose_group_is_empty_is_listed_as_replaced():
-    row = {"table": "rules", "match": {"a": [1, 1]}, "priority": 1, "actions": []}
-    assert planned(with_program(RULES), with_program(RULES), [row]) == ["entries of rules"]
+def test_rows_are_compared_with_the_last_file_and_a_controllers_settings_stay_unless_it_is_replaced():
+    file = deployment(100, **externs.KEYS | {"entries": {"table_entries": [externs.host(1)]}})
+    written = {"value_set_entries": [{"value_set": "Parse.special_kinds", "members": [5]}]}
+    present = file | {"entries": written, "keep_entries": True}
+    assert planned(present, file, file) == []
+    assert planned(present, file | {"keep_entries": False}, file) == ["value set Parse.special_kinds"]
 
 
 def test_another_fan_out_or_p4info_is_a_change():

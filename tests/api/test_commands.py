@@ -186,14 +186,14 @@ def test_plan_tells_deleting_every_entry_from_changing_nothing(rig, tasuki, tmp_
     assert "no change" in tasuki("rollout diff diffed 1 3")
 
 
-def test_a_file_is_not_unchanged_once_its_entries_have_been_written_to(rig, tasuki, tmp_path):
-    file = write(tmp_path, "written", deployment(rig.vni()))
+def test_a_file_that_replaces_is_not_unchanged_once_its_entries_have_been_written_to(rig, tasuki, tmp_path):
+    file = write(tmp_path, "written", deployment(rig.vni(), keep_entries=False))
     tasuki(f"apply {file} --wait")
     row = {"table": "step0", "match": {"key": 9}, "action_name": "set", "action_params": {"to": 1}}
     rig.http().post("/v1/deployments/written/entries", json={"insert": [row]}).raise_for_status()
     planned = tasuki(f"plan {file}")
-    assert "entries of step0: 1 removed" in planned
-    assert "would replace 1 write" in planned
+    assert "written rows of step0: 1 discarded" in planned
+    assert "would discard 1 written row" in planned
     assert "version 2 is acknowledged" in tasuki(f"apply {file}")
 
 

@@ -117,16 +117,20 @@ def test_a_key_makes_a_write_safe_to_repeat(app):
         app.client.write("app", insert=chain(3, 51), idempotency_key="k/1")
 
 
-def test_an_edit_keeps_entries_or_says_how_many_writes_it_discards(app):
+def test_an_edit_keeps_written_rows_or_says_how_many_it_discards(app):
     app.client.write("app", insert=chain(2, 50))
-    assert app.edit(size=128, mark=8, keep_entries=True).discarded_writes == 0
+    assert app.edit(size=128, mark=8, keep_entries=True).discarded_rows == 0
     assert (app.answer_to(2), app.answer_to(1)) == (50, 7)
     app.client.write("app", insert=chain(3, 51))
     app.client.wait_until_live("app", app.client.restore("app", 1).version)
-    assert app.answer_to(3) == 51
-    assert app.client.plan("app", app.body()).discarded_writes == 2
-    assert app.edit().discarded_writes == 2
+    assert app.edit(mark=9).discarded_rows == 0
+    assert (app.answer_to(3), app.answer_to(1)) == (51, 9)
+    written = 2 * len(chain(2, 50))
+    assert app.client.plan("app", app.body(keep_entries=False)).discarded_rows == written
+    assert app.edit(keep_entries=False).discarded_rows == written
     assert (app.answer_to(2), app.answer_to(1)) == (0, 7)
+    app.client.wait_until_live("app", app.client.restore("app", 4).version)
+    assert (app.answer_to(2), app.answer_to(3), app.answer_to(1)) == (50, 51, 9)
 
 
 def test_an_edit_that_cannot_keep_some_entries_names_them_until_they_are_deleted(app):
@@ -179,8 +183,8 @@ def test_new_entries_that_would_not_fit_beside_the_written_ones_get_new_segments
 
     before = reprogrammed()
     app.client.write("app", insert=[row("step1", key, 1) for key in range(100, 130)])
-    app.edit(mark=8)
+    app.edit(mark=8, keep_entries=False)
     assert reprogrammed() == before
     app.client.write("app", insert=[row("step1", key, 1) for key in range(100, 160)])
-    app.edit(entries={"table_entries": [row("step1", key, 2) for key in range(10)]})
+    app.edit(entries={"table_entries": [row("step1", key, 2) for key in range(10)]}, keep_entries=False)
     assert reprogrammed() > before

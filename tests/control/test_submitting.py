@@ -31,12 +31,12 @@ from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import CompileJob, State, intent, version_key
+from tasuki.rollout import CompileJob, State, intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
 from tasuki.writes import DeploymentWrites, Repeatable, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
-from tasuki.writes.log import Head, Stored
+from tasuki.writes.log import Stored
 from tests.control.test_leader import ASLEEP
 from tests.support import externs
 from tests.support.cluster import FABRIC
@@ -258,12 +258,13 @@ async def test_new_entries_get_new_segments_if_a_racing_write_takes_their_room(a
         state = app.leader.state
         return {segment.id for segment in state.target(state.named("app")).chain.segments}
 
-    await app.put(PLAIN.keys())
+    await app.put(PLAIN.keys(*(rule(key) for key in range(3))))
     before = segments()
-    editing = await app.begin(app.put(PLAIN.keys(*(rule(key) for key in range(5)))))
+    await app.write(insert=[route(1)])
+    editing = await app.begin(app.put(PLAIN.keys(*(rule(key) for key in range(5, 8)))))
     assert (await app.write(insert=[rule(key) for key in range(10, 15)])).status_code == 200
     app.go_on()
-    assert (await editing).json()["discarded_writes"] == 1
+    assert (await editing).json()["discarded_rows"] == 0
     assert segments() != before
 
 
@@ -296,21 +297,44 @@ async def test_a_repeated_undo_says_so_too_once_its_version_is_no_longer_kept(ap
     for _ in range(intent.KEPT_VERSIONS - 2):
         await app.put(PLAIN.keys())
     assert (await app.http.get(f"{PATH}/versions/1")).status_code == 404
-    assert first["discarded_writes"] == 1 and (await undo()).json() == first
+    assert first["discarded_rows"] == 1 and (await undo()).json() == first
 
 
-@pytest.mark.parametrize("racing", [0, 1])
-async def test_a_repeated_edit_says_again_how_many_writes_it_discarded(app, racing):
+async def test_a_repeated_edit_says_again_how_many_rows_it_discarded(app):
     await app.put(PLAIN.keys())
-    await app.write(insert=[route(1)])
-    editing = await app.begin(app.put(NO_OLD_RULE.keys(), key="k"))
-    if racing:
-        await app.write(insert=[route(2)])
+    await app.write(insert=[route(1), route(2)])
+    first = (await app.put(NO_OLD_RULE.keys(keep_entries=False), key="k")).json()
+    await app.put(PLAIN.keys())
+    assert first["discarded_rows"] == 2
+    assert (await app.put(NO_OLD_RULE.keys(keep_entries=False), key="k")).json() == first
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+@pytest.mark.parametrize("keys", [{}, {"keep_entries": False}])
+async def test_no_edit_discards_a_write_that_races_it(app, keys, is_written):
+    await app.put(PLAIN.keys(route(1, 11)))
+    if is_written:
+        await app.write(insert=[rule(1, 7)])
+    editing = await app.begin(app.put(NO_OLD_RULE.keys(route(1, 12), **keys)))
+    writing = await app.let_in(app.write(insert=[route(2, 22)]))
     app.go_on()
-    first = (await editing).json()
+    assert ((await editing).json()["discarded_rows"], (await writing).status_code) == (
+        bool(keys) * is_written,
+        200,
+    )
+    assert await app.rows() == [route(1, 12), route(2, 22), *[rule(1, 7)] * (is_written and not keys)]
+
+
+async def test_a_write_that_races_an_edit_follows_its_wider_key_and_added_parameter(app):
     await app.put(PLAIN.keys())
-    assert first["discarded_writes"] == 1 + racing
-    assert (await app.put(NO_OLD_RULE.keys(), key="k")).json() == first
+    await app.write(insert=[route(1, 11), route(2, 22)])
+    wider = Shape(key_bits=16, has_offset=True).keys(added_params={"route": {"offset": 5}})
+    editing = await app.begin(app.put(wider))
+    assert (await app.write(delete=[route(1)], insert=[route(3, 33)])).status_code == 200
+    app.go_on()
+    assert (await editing).status_code == 200
+    found = [(row["match"]["a"], row["action_params"]) for row in await app.rows()]
+    assert found == [(2, {"offset": 5, "value": 22}), (3, {"offset": 5, "value": 33})]
 
 
 async def test_the_repeat_of_an_edit_that_is_still_being_decided_gets_its_answer_and_joins_no_line(app):
@@ -331,16 +355,19 @@ async def test_an_undo_to_a_first_version_that_asked_to_keep_entries_goes_back_t
     assert await app.rows() == [route(1, 11)]
 
 
-async def test_entries_that_an_undo_brings_back_count_as_written_if_they_were(app):
+async def test_rows_that_an_undo_brings_back_count_as_written(app):
     await app.put(PLAIN.keys(route(1, 11)))
     await app.write(insert=[route(2, 22)])
-    await app.http.post(f"{PATH}/versions/1/restore")
-    await app.put(PLAIN.keys(route(1, 66)))
-    await app.http.post(f"{PATH}/versions/2/restore")
+    await app.put(PLAIN.keys(route(1, 66), keep_entries=False))
+    assert (await app.http.post(f"{PATH}/versions/1/restore")).json()["restored_rows"] == 1
     assert await app.rows() == [route(1, 11), route(2, 22)]
-    assert (await app.http.get(f"{PATH}/versions")).json()[-1]["writes"] == 1
-    assert (await app.put(PLAIN.keys(route(1, 11)))).json()["discarded_writes"] == 1
-    assert (await app.http.get(f"{PATH}/versions")).json()[-1]["writes"] == 0
+    assert (await app.put(PLAIN.keys(route(1, 11), keep_entries=False))).json()["discarded_rows"] == 1
+    assert [each["discarded_rows"] for each in (await app.http.get(f"{PATH}/versions")).json()] == [
+        0,
+        1,
+        0,
+        1,
+    ]
 
 
 @pytest.mark.parametrize("is_gone", [False, True])
@@ -394,17 +421,6 @@ async def test_the_rates_of_rows_that_a_kept_version_does_not_take_use_no_room(a
     assert (await app.write(insert=[rated(size)])).status_code == 200
 
 
-async def test_a_repeat_counts_the_racing_writes_that_a_leader_died_before_noting(app):
-    await app.put(PLAIN.keys())
-    editing = await app.begin(app.put(NO_OLD_RULE.keys(), key="k"))
-    await app.write(insert=[route(2)])
-    app.go_on()
-    first = (await editing).json()
-    await app.leader.change(lambda now: intent.note_discarded_writes(now, "app", "k", 0))
-    assert first["discarded_writes"] == 1
-    assert (await app.put(NO_OLD_RULE.keys(), key="k")).json() == first
-
-
 @pytest.mark.parametrize("version", [1, 2])
 async def test_the_repeat_of_an_edit_that_ran_out_of_time_is_not_compiled_again(app, version):
     if version > 1:
@@ -428,31 +444,6 @@ async def test_a_version_that_has_kept_settings_is_read_as_it_was_submitted(app)
     assert (await app.http.get(f"{PATH}/versions")).json()[1]["digest"] == digest(document(100, **keeping))
     whole = (await app.http.get(f"{PATH}/versions/2?with_kept_settings=true")).json()
     assert whole["entries"]["value_set_entries"]
-
-
-async def test_a_row_that_an_earlier_release_stored_with_hidden_bits_can_be_deleted(app):
-    await app.put(Shape(route_mask=0x0F).keys())
-    stored = TableEntry("routes", (p4.Masked(0x34, 0xFF),), calls=(p4.Call("route", (7,)),))
-    await app.leader.entries.write("app", [Update(Verb.INSERT, stored)], Write(()))
-    await mend_as_after_an_upgrade(app)
-    (row,) = await app.rows()
-    assert (await app.write(delete=[row])).status_code == 200
-
-
-async def test_such_rows_come_to_match_and_displace_no_sound_one(app):
-    await app.put(Shape(route_mask=0x0F).keys())
-    for key, port in ((0x34, 1), (0x44, 2), (0x35, 3), (0x05, 4)):
-        stored = TableEntry("routes", (p4.Masked(key, 0xFF),), calls=(p4.Call("route", (port,)),))
-        await app.leader.entries.write("app", [Update(Verb.INSERT, stored)], Write(()))
-    await mend_as_after_an_upgrade(app)
-    assert sorted(await app.rows(), key=str) == [route(4, 1), route(5, 4)]
-
-
-async def mend_as_after_an_upgrade(app):
-    writes = app.leader.entries._writer.deployment(app.leader.state.named("app").id)
-    writes.has_mended_keys = DeploymentWrites("old", Stored(Head(revision=1))).has_mended_keys
-    await app.leader.entries.mend_old_rows()
-    assert writes.has_mended_keys
 
 
 async def test_a_write_that_has_passed_its_trial_is_never_overtaken(app, monkeypatch):
@@ -515,26 +506,3 @@ async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):
     app.leader.began_s -= RETURN_WITHIN_S
     await switch.wait_for_what_was_cut_short()
     assert not DeploymentWrites("next", Stored(receipts=writes._receipts)).cut_short
-
-
-replaced_by_that_release = pytest.mark.xfail(
-    reason="Version 0.3.0 stored nothing to go back to.", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("was_replaced", [False, pytest.param(True, marks=replaced_by_that_release)])
-async def test_an_undo_finds_the_entries_that_an_earlier_release_kept_for_a_version(app, was_replaced):
-    def forget_what_it_started_from(now) -> State:
-        state, key = now.draft().state, version_key(now.state.named("app").id, 2)
-        state.versions[key] = replace(state.versions[key], started_from=())
-        return state
-
-    await app.put(PLAIN.keys(route(1, 11)))
-    await app.write(insert=[route(2, 22)])
-    await app.put(PLAIN.keys(keep_entries=True))
-    await app.leader.change(forget_what_it_started_from)
-    await app.put(PLAIN.keys(route(1, 66)))
-    if was_replaced:
-        await app.leader.change(forget_what_it_started_from)
-    await app.http.post(f"{PATH}/versions/2/restore")
-    assert await app.rows() == [route(1, 11), route(2, 22)]

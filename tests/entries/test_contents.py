@@ -21,11 +21,11 @@ from tasuki.entries import (
     Update,
     Verb,
     View,
-    misfits,
     read_write,
 )
 from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Parameter, TableSignature
+from tests.support.merging import misfits
 
 ACTIONS = {"forward": (Parameter("port", 9),), "drop": ()}
 ROUTES = TableSignature("routes", (KeySignature("to", "lpm", 128),), ACTIONS, 2, False, False, False, False)
@@ -110,9 +110,7 @@ def test_the_entries_that_a_new_program_cannot_keep_are_named(switch):
     switch.write(Verb.INSERT, route(1, port=300))
     switch.write(Verb.INSERT, route(2, port=3))
     narrower = Schema({"routes": replace(ROUTES, actions={"forward": (Parameter("port", 8),)})})
-    with pytest.raises(StopIteration) as end:
-        next(misfits(switch.transaction.contents, SCHEMA, narrower, most=5))
-    (found,) = end.value.value
+    (found,) = misfits(switch.transaction.contents, SCHEMA, narrower)
     assert f"[{1 << 120},8]" in found
     assert "300 does not fit in 8 bits" in found
 

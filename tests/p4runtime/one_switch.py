@@ -8,28 +8,42 @@ After each step both must give the same rows to a read, and do the same with pac
 import argparse
 import copy
 import itertools
+import json
 import signal
 import socket
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
+import grpc
+import pytest
+
 from tasuki import api
 from tests.p4runtime.conftest import Switch
-from tests.p4runtime.test_keeping import instances, met, submit
+from tests.p4runtime.entries_model import (
+    FIRST_INSERTED,
+    KEYS,
+    ROUTES,
+    RULES,
+    SESSIONS,
+    SOME_B,
+    Change,
+    Model,
+    RefusedError,
+    Row,
+    Version,
+)
+from tests.p4runtime.test_keeping import instances, submit
 from tests.p4runtime.test_replication import session
 from tests.support.cluster import running_rig
-from tests.support.p4runtime import DELETE, INSERT, MODIFY
-from tests.support.programs import lab
-from tests.support.programs.lab import CONST_ROUTES, EGRESS_CLONE, INGRESS_CLONE, OLD_RULE, Shape
+from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set
+from tests.support.programs import samples
+from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, OLD_RULE, Shape, met_by
 from tests.support.waiting import PATIENCE_S, eventually
 
-ROUTES, RULES, SESSIONS = "routes", "rules", "sessions"
-KEYS = {ROUTES: [1, 2, 3], RULES: [(0, 0), (1, 1), (2, 2), (3, 3)], SESSIONS: [1]}
-"""A rule's key is its value and its mask, and they overlap."""
 CHOICES = {
     "has_const_routes": (False, False, True),
     "route_mask": (None, None, 0x0F),
@@ -37,116 +51,29 @@ CHOICES = {
     "has_old_rule": (False, True),
     "idle_tables": (0, 6),
     "clones": ((), (INGRESS_CLONE,), (EGRESS_CLONE,), (INGRESS_CLONE, EGRESS_CLONE)),
+    "key_bits": (8, 16),
+    "value_bits": (8, 16),
+    "has_second_key": (False, True),
+    "has_offset": (False, True),
 }
-
-Table = dict[object, tuple[int, int]]
-"""By key, each row's order and value."""
-
-
-# The model
-
-
-@dataclass
-class Version:
-    """`file` has the rows in its document, and `tables` those that it has now, but for const ones."""
-
-    shape: Shape
-    file: dict[str, Table]
-    tables: dict[str, Table]
-
-    def capacity(self, table: str) -> int:
-        sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
-        return sizes.get(table, self.shape.rules_size)
-
-    def has_the_rows_of(self, other: "Version", table: str) -> bool:
-        has_other_keys = table == ROUTES and self.shape.route_mask != other.shape.route_mask
-        return bool(self.capacity(table)) and not has_other_keys
-
-    def can_hold(self, origin: "Version", table: str, rows: Table) -> bool:
-        lacks_an_action = not self.shape.has_old_rule and OLD_RULE in (value for _, value in rows.values())
-        fits = self.has_the_rows_of(origin, table) and len(rows) <= self.capacity(table)
-        return not rows or (fits and not lacks_an_action)
-
-    def keeping(self, latest: "Version") -> "Version | None":
-        """Return this version with another's entries, if they fit."""
-        tables = {}
-        for name, rows in latest.tables.items():
-            if not self.can_hold(latest, name, rows):
-                return None
-            tables[name] = dict(rows if latest.capacity(name) else self.file[name])
-        if self.shape.clones and not latest.shape.clones:
-            tables[SESSIONS] = self.file[SESSIONS] | latest.tables[SESSIONS]
-        return replace(self, tables=tables)
-
-    def route_for(self, key: int) -> int:
-        if self.shape.has_const_routes:
-            return CONST_ROUTES.get(key, 0)
-        return self.tables[ROUTES].get(key, (0, 0))[1]
-
-    def rules_for(self, key: int) -> set[int]:
-        """Two rows of one order, as two files' can be, may win either way."""
-        hits = [row for (value, mask), row in self.tables[RULES].items() if key & mask == value]
-        return {value for order, value in hits if order == min(hits)[0]} or {0}
-
-
-@dataclass
-class Model:
-    """`starts` has each version as it began. `writes` counts those made to the present entries.
-
-    Entries that an undo brings back come with their count, which is in `writes_at_start`, by version.
-    """
-
-    latest: Version
-    serving: Version
-    starts: list[Version] = field(default_factory=list)
-    writes: int = 0
-    writes_at_start: dict[int, int] = field(default_factory=dict)
-    is_paused: bool = False
-
-    def acknowledge(self, version: Version, *, keeps: bool, restores: int = 0) -> None:
-        self.latest, self.writes = version, self.writes if keeps else self.writes_at_start.get(restores, 0)
-        self.starts.append(copy.deepcopy(version))
-        self.writes_at_start[len(self.starts)] = self.writes
-        if not self.is_paused:
-            self.serving = version
-
-    def after(self, verb: int, table: str, key: object, row: tuple[int, int]) -> list[Table] | None:
-        """Return a table in the latest version and in the one that serves after an update, or None."""
-        rows, older = dict(self.latest.tables[table]), dict(self.serving.tables[table])
-        if (verb == INSERT) == (key in rows):
-            return None
-        if verb == DELETE:
-            del rows[key]
-            if self.serving.has_the_rows_of(self.latest, table):
-                older.pop(key, None)
-            return [rows, older]
-        order = rows.get(key, row)[0]
-        rows[key], older[key] = (order, row[1]), (older.get(key, (order,))[0], row[1])
-        fits = self.latest.can_hold(self.latest, table, rows)
-        return [rows, older] if fits and self.serving.can_hold(self.latest, table, older) else None
-
-
-def row_of(table: str, key, value: int) -> dict:
-    return lab.route(key, value) if table == ROUTES else lab.rule(key[0], value, mask=key[1])
-
-
-# Both side by side
 
 
 class Comparison:
     def __init__(self, switch: Switch, random: Random) -> None:
         self.switch, self.client, self.random = switch, switch.rig.client, random
         self.history: list[str] = []
-        self._numbers = itertools.count(100)
+        self._numbers = itertools.count(FIRST_INSERTED)
         self._repeatable: tuple[dict, str, dict] | None = None
         first = self._draw_version(Shape())
         self.model = Model(first, first)
         switch.deploy(**self._keys_of(first))
-        self.model.acknowledge(first, keeps=False)
+        first.tables = copy.deepcopy(first.file)
+        self.model.acknowledge(first)
         self._controller = switch.primary()
 
     def run(self, steps: int, *, with_faults: bool) -> None:
         weights = {self.write: 60, self.repeat: 3, self.edit: 16, self.undo: 6, self.pause_or_resume: 3}
+        weights[self.commit] = 2
         if with_faults:
             weights |= {self.drain: 0.7, self.change_the_leader: 0.5}
         try:
@@ -161,21 +88,24 @@ class Comparison:
         latest, serving = self.model.latest, self.model.serving
         listed = self.client.entries(self.switch.name).table_entries
         for table in (ROUTES, RULES):
-            rows = sorted(latest.tables[table].items(), key=lambda item: item[1][0])
-            expected = [row_of(table, key, value) for key, (_, value) in rows]
+            rows = sorted(latest.tables[table].items(), key=lambda item: item[1].order)
+            expected = [latest.spelt(table, key, row) for key, row in rows]
             found = [row for row in listed if row["table"] == table]
-            assert (
-                found == expected if table == RULES else sorted(found, key=str) == sorted(expected, key=str)
-            )
+            if table == ROUTES:
+                found, expected = (
+                    sorted(each, key=lambda row: str(row["match"])) for each in (found, expected)
+                )
+            assert found == expected, (found, expected)
         sessions = [
             each.clone_session_entry.replicas[0].instance for each in self._controller.read(session(0))
         ]
-        assert sessions == [value for _, value in latest.tables[SESSIONS].values()]
-        for key in range(4):
-            seen = met(self.switch, key)
-            assert seen.route == serving.route_for(key) and seen.rule in serving.rules_for(key), (key, seen)
+        assert sessions == [row.value for row in latest.tables[SESSIONS].values()]
+        for a, b in ((0, 0), (1, 0), (2, 0), (3, SOME_B), (1, SOME_B)):
+            self.switch.send(samples.frame(a=a, b=b))
+            seen = met_by(self.switch.delivered())
+            assert seen.route == serving.route_for(a, b) and seen.rule in serving.rules_for(a), (a, b, seen)
         for clone in serving.shape.clones:
-            copies = [0, *(value for _, value in serving.tables[SESSIONS].values())]
+            copies = [0, *(row.value for row in serving.tables[SESSIONS].values())]
             assert instances(self.switch, clone, len(copies)) == copies
 
     # Writes
@@ -186,15 +116,16 @@ class Comparison:
         if not tables:
             return
         table = random.choice(tables)
-        key, value = random.choice(KEYS[table]), self._draw_value(table, model.latest.shape)
+        key, row = random.choice(model.latest.keys(table)), self._draw_row(table, model.latest.shape, number)
+        row = row._replace(has_metadata=table == SESSIONS)
         sensible = [MODIFY, DELETE, DELETE] if key in model.latest.tables[table] else [INSERT]
         verb = random.choice([*sensible * 4, INSERT, MODIFY, DELETE])
-        self.history.append(f"write {verb} {table} {key} {value}")
-        expected = model.after(verb, table, key, (number, value))
+        self.history.append(f"write {verb} {table} {key} {row}")
+        expected = model.after(verb, table, key, row)
 
         def outcome() -> str | None:
             """An older version still closes for a moment, and its bank takes room throughout a pause."""
-            refusal = self._try_write(verb, table, key, value, f"key-{self.switch.vni}-{number}")
+            refusal = self._try_write(verb, table, key, row, f"key-{self.switch.vni}-{number}")
             if expected and refusal and not (model.is_paused and "two versions" in refusal):
                 return None
             return refusal or "OK"
@@ -203,15 +134,14 @@ class Comparison:
         if answer == "OK":
             assert expected, "it should have been refused"
             model.serving.tables[table], model.latest.tables[table] = expected[1], expected[0]
-            model.writes += 1
 
-    def _try_write(self, verb: int, table: str, key, value: int, idempotency_key: str) -> str:
+    def _try_write(self, verb: int, table: str, key, row: Row, idempotency_key: str) -> str:
         """Return why it was refused, if it was."""
         if table == SESSIONS:
-            (status,) = self._controller.write((verb, session(1, value)))
+            (status,) = self._controller.write((verb, session(1, row.value)))
             return "" if status == "OK" else status
         section = {INSERT: "insert", MODIFY: "modify", DELETE: "delete"}[verb]
-        rows = {section: [row_of(table, key, value)]}
+        rows = {section: [self.model.latest.spelt(table, key, row)]}
         try:
             written = self.client.write(self.switch.name, idempotency_key=idempotency_key, **rows)
         except api.RefusedError as error:
@@ -228,36 +158,67 @@ class Comparison:
     # Versions
 
     def edit(self) -> None:
-        model, changed = self.model, self.random.sample(list(CHOICES), self.random.randrange(3))
-        shape = replace(model.latest.shape, **{name: self.random.choice(CHOICES[name]) for name in changed})
-        version, keeps = self._draw_version(shape), self.random.random() < 0.75
-        self.history.append(f"edit {shape} {version.file} keeps={keeps}")
-        expected = version.keeping(model.latest) if keeps else version
-        try:
-            acknowledgement = submit(self.switch, **self._keys_of(version), keep_entries=keeps)
-        except api.RefusedError as error:
-            assert expected is None, error
-            return
-        assert expected, "it should have been refused"
-        self._follow(acknowledgement, expected, keeps=keeps)
+        version, keeps = (
+            self._draw_version(self._draw_shape()),
+            self.random.choice([None, None, None, True, False]),
+        )
+        if self.random.random() < 0.5:
+            self._stay_near_the_last_file(version)
+        self.history.append(f"edit {version} keeps={keeps}")
+        keys = self._keys_of(version) | ({} if keeps is None else {"keep_entries": keeps})
+        self._change(Change(self.model.latest, version, keeps), lambda: submit(self.switch, **keys))
+
+    def commit(self) -> None:
+        """Set the pipeline as a controller does, which also ends a pause."""
+        version, keeps = (
+            Version(self._draw_shape(), {table: {} for table in KEYS}),
+            self.random.random() < 0.7,
+        )
+        self.history.append(f"commit {version.shape} reconciles={keeps}")
+        if keeps:
+            version.inherit(self.model.latest)
+
+        def send() -> api.Acknowledgement:
+            action = Set.RECONCILE_AND_COMMIT if keeps else Set.VERIFY_AND_COMMIT
+            program = json.dumps(version.shape.program()).encode()
+            try:
+                self._controller.set_pipeline(action, p4info=None, p4_device_config=program)
+            except grpc.RpcError as error:
+                if "cannot keep" not in error.details():
+                    raise
+                raise api.RefusedError(
+                    error.details(), [api.Reason(code="entry_does_not_fit", message="")]
+                ) from None
+            self.model.is_paused = False
+            discarded = self.client.versions(self.switch.name)[-1].discarded_rows
+            return api.Acknowledgement(
+                version=len(self.model.versions) + 1, metadata_bytes=0, discarded_rows=discarded
+            )
+
+        self._change(Change(self.model.latest, version, keeps), send)
 
     def undo(self) -> None:
-        model = self.model
-        number = self.random.randint(max(1, len(model.starts) - 5), len(model.starts))
-        self.history.append(f"undo to {number} of {len(model.starts)}")
-        restored = copy.deepcopy(model.starts[number - 1])
-        restored.file = copy.deepcopy(restored.tables)
-        kept = restored.keeping(model.latest) if model.writes else None
-        acknowledgement = self.client.restore(self.switch.name, number)
-        self._follow(acknowledgement, kept or restored, keeps=bool(kept), restores=number)
+        versions = self.model.versions
+        number = self.random.randint(max(1, len(versions) - 5), len(versions))
+        self.history.append(f"undo to {number} of {len(versions)}")
+        change = Change(self.model.latest, copy.deepcopy(versions[number - 1]), undone=versions[number:])
+        self._change(change, lambda: self.client.restore(self.switch.name, number))
 
-    def _follow(
-        self, acknowledgement: api.Acknowledgement, version: Version, *, keeps: bool, restores: int = 0
-    ) -> None:
-        assert acknowledgement.discarded_writes == (0 if keeps else self.model.writes)
-        self.model.acknowledge(version, keeps=keeps, restores=restores)
+    def _change(self, change: Change, send: Callable[[], api.Acknowledgement]) -> None:
+        try:
+            change.make()
+        except RefusedError:
+            with pytest.raises(api.RefusedError, match="cannot keep"):
+                send()
+            return
+        answer = send()
+        assert (answer.discarded_rows, answer.restored_rows) == (change.discarded, change.restored), (
+            answer,
+            change,
+        )
+        self.model.acknowledge(change.version)
         if not self.model.is_paused:
-            self.client.wait_until_live(self.switch.name, acknowledgement.version)
+            self.client.wait_until_live(self.switch.name, answer.version)
 
     def pause_or_resume(self) -> None:
         model = self.model
@@ -265,31 +226,54 @@ class Comparison:
         self.history.append(f"paused={model.is_paused}")
         (self.client.pause if model.is_paused else self.client.resume)(self.switch.name)
         if not model.is_paused:
-            self.client.wait_until_live(self.switch.name, len(model.starts))
+            self.client.wait_until_live(self.switch.name, len(model.versions))
             model.serving = model.latest
 
+    def _draw_shape(self) -> Shape:
+        changed = self.random.sample(list(CHOICES), self.random.randrange(4))
+        return replace(
+            self.model.latest.shape, **{name: self.random.choice(CHOICES[name]) for name in changed}
+        )
+
     def _draw_version(self, shape: Shape) -> Version:
-        version = Version(shape, {}, {})
-        for table, keys in KEYS.items():
-            count = self.random.randint(0, min(version.capacity(table), len(keys), 3))
-            drawn = self.random.sample(keys, count if self.random.random() < 0.6 else 0)
+        random = self.random
+        version = Version(shape, {}, added_offset=random.choice([None, 5, 6]) if shape.has_offset else None)
+        for table in KEYS:
+            count = random.randint(0, min(version.capacity(table), len(version.keys(table)), 3))
+            drawn = random.sample(version.keys(table), count if random.random() < 0.6 else 0)
             version.file[table] = {
-                k: (order, self._draw_value(table, shape)) for order, k in enumerate(drawn)
+                key: self._draw_row(table, shape, order) for order, key in enumerate(drawn)
             }
-        version.tables = copy.deepcopy(version.file)
         return version
 
-    def _draw_value(self, table: str, shape: Shape) -> int:
-        is_old = table == RULES and shape.has_old_rule and self.random.random() < 0.2
-        return OLD_RULE if is_old else self.random.randrange(1, 128)
+    def _stay_near_the_last_file(self, version: Version) -> None:
+        """Most edits leave most of a file's rows alone."""
+        latest = self.model.latest
+        for table, rows in latest.file.items():
+            kept = {
+                k: version.converted(latest.shape, table, k, row, may_drop=True) for k, row in rows.items()
+            }
+            if self.random.random() < 0.4:
+                kept |= dict(list(version.file[table].items())[:1])
+            fitting = [(key, row) for key, row in kept.items() if row][: version.capacity(table)]
+            version.file[table] = {key: row._replace(order=order) for order, (key, row) in enumerate(fitting)}
+
+    def _draw_row(self, table: str, shape: Shape, order: int) -> Row:
+        random = self.random
+        if table == RULES and shape.has_old_rule and random.random() < 0.2:
+            return Row(order, OLD_RULE)
+        is_wide = table != SESSIONS and shape.value_bits > 8 and random.random() < 0.1
+        value = 300 if is_wide else random.randrange(1, random.choice([4, 128]))
+        return Row(order, value, random.choice([5, 7]) if table == ROUTES and shape.has_offset else None)
 
     def _keys_of(self, version: Version) -> dict:
-        rows = [row_of(t, key, value) for t in (ROUTES, RULES) for key, (_, value) in version.file[t].items()]
+        rows = [version.spelt(t, key, row) for t in (ROUTES, RULES) for key, row in version.file[t].items()]
         sessions = [
-            {"clone_session_id": 1, "replicas": [{"egress_port": 2, "instance": value}]}
-            for _, value in version.file[SESSIONS].values()
+            {"clone_session_id": 1, "replicas": [{"egress_port": 2, "instance": row.value}]}
+            for row in version.file[SESSIONS].values()
         ]
-        return version.shape.keys(*rows, entries={"clone_session_entries": sessions})
+        added = {} if version.added_offset is None else {"route": {"offset": version.added_offset}}
+        return version.shape.keys(*rows, entries={"clone_session_entries": sessions}, added_params=added)
 
     # Faults
 

@@ -7,7 +7,6 @@ import pytest
 from finsy.proto import p4i, p4r
 
 from tasuki import api
-from tasuki.client.changes import changes_from_live
 from tasuki.errors import InputError
 from tests.support import externs
 from tests.support.externs import ALARM_KIND, FIXED_KIND, GREEN, IDS, RED, YELLOW, bursts, frame, host
@@ -343,18 +342,16 @@ def test_an_edit_that_keeps_entries_keeps_a_crc_that_it_does_not_name(new_switch
 
 
 def test_a_plan_says_that_a_file_would_bring_back_a_digest_and_rates_that_a_controller_took_away(new_switch):
-    def planned() -> list[str]:
-        client = switch.rig.client
-        return [
-            each.subject for each in changes_from_live(client, switch.name, client.document(switch.name, 1))
-        ]
+    def planned(**keys) -> dict[str, int]:
+        body = json.loads(switch.rig.client.document(switch.name, 1)) | keys
+        return switch.rig.client.plan(switch.name, json.dumps(body).encode()).discarded
 
     rates = {"meter": "ingress.cell_rates", "index": 3, "config": bursts(1, 2)}
     entries = {"digest_entries": [{"digest": "stranger_t"}], "meter_entries": [rates]}
     switch = new_switch(entries=entries, **externs.KEYS)
     controller = switch.primary()
     assert controller.write((INSERT, row(1))) == ["OK"]
-    assert planned() == ["entries of ingress.hosts"]
+    assert planned(keep_entries=False) == {"ingress.hosts": 1}
     no_rates = p4r.MeterEntry(meter_id=IDS["cell_rates"], index={"index": 3})
     assert controller.write((DELETE, turning_on("stranger_t")), (MODIFY, no_rates)) == ["OK"] * 2
-    assert len(planned()) == 3
+    assert (len(planned(keep_entries=False)), planned()) == (3, {})

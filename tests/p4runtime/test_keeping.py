@@ -75,7 +75,7 @@ def test_rows_that_were_deleted_can_come_back_as_const_entries(new_switch):
 
     switch.deploy(**PLAIN.keys(route(1, 33), keep_entries=True))
     assert (met(switch, 1), met(switch, 2)) == (Met(33, 7), Met(0, 8))
-    assert submit(switch, **PLAIN.keys()).discarded_writes == 2
+    assert submit(switch, **PLAIN.keys(keep_entries=False)).discarded_rows == 2
 
 
 def test_a_table_that_comes_back_has_its_own_rows_whatever_was_deleted_before(new_switch):
@@ -154,7 +154,7 @@ def test_an_undo_past_a_controllers_edit_keeps_what_it_wrote(new_switch):
     switch = new_switch(**externs.KEYS)
     controller = switch.primary()
     assert controller.write((INSERT, row(1)), (MODIFY, rates(1))) == ["OK"] * 2
-    assert undo(switch, 1).discarded_writes == 0
+    assert undo(switch, 1).discarded_rows == 0
     assert controller.read(p4r.TableEntry(table_id=IDS["hosts"])) == [row(1)]
     assert colour_of(switch, 1) == RED
 
@@ -164,7 +164,7 @@ def test_an_undo_goes_back_to_the_entries_that_a_version_had_kept(new_switch, ba
     switch = new_switch(**NO_RULES.keys(route(1, 11), route(2, 22)))
     write(switch, delete=[route(2)], insert=[route(3, 33)])
     switch.deploy(**NO_RULES.keys(keep_entries=True))
-    switch.deploy(**PLAIN.keys(route(1, 66), *bad_rules))
+    switch.deploy(**PLAIN.keys(route(1, 66), *bad_rules, keep_entries=False))
     undo(switch, 2)
     assert [met(switch, key) for key in (1, 2, 3)] == [Met(11, 0), Met(0, 0), Met(33, 0)]
 
@@ -173,7 +173,7 @@ def test_an_undo_fills_a_table_that_comes_back_as_its_version_had_it(new_switch)
     switch = new_switch(**PLAIN.keys(rule(1, 5)))
     write(switch, delete=[rule(1)], insert=[rule(2, 6)])
     switch.deploy(**PLAIN.keys(rule(1, 5), keep_entries=True))
-    switch.deploy(**NO_RULES.keys())
+    switch.deploy(**NO_RULES.keys(keep_entries=False))
     write(switch, insert=[route(1, 11)])
     undo(switch, 2)
     assert (met(switch, 1), met(switch, 2)) == (Met(11, 0), Met(0, 6))

@@ -121,5 +121,8 @@ def test_a_plan_compares_with_the_present_entries_where_the_file_has_groups(new_
     from_file = {"multicast_group_id": 4, "replicas": [{"egress_port": 2}]}
     switch = deploy(new_switch, {"multicast_group_entries": [from_file]})
     switch.primary().write((INSERT, group(7, 1)))
-    (change,) = changes_from_live(switch.rig.client, switch.name, switch.rig.client.document(switch.name, 1))
-    assert change.detail == "1 removed; 1 in all"
+    body = json.dumps(
+        json.loads(switch.rig.client.document(switch.name, 1)) | {"keep_entries": False}
+    ).encode()
+    assert changes_from_live(switch.rig.client, switch.name, body) == []
+    assert switch.rig.client.plan(switch.name, body).discarded_rows == 1

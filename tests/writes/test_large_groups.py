@@ -18,11 +18,11 @@ from tasuki.entries import (
     TableEntry,
     Update,
     Verb,
-    misfits,
 )
 from tasuki.forwarding.feeds import Feed, take_feed
 from tasuki.writes.log import Log, record_of
 from tasuki.writes.versions import JointTransaction, Version
+from tests.support.merging import misfits
 from tests.support.programs import samples
 
 ROWS = Space(Kind.ROW, "table")
@@ -158,12 +158,7 @@ def test_all_groups_together_are_bounded_and_a_delete_makes_room():
 def test_an_edit_cannot_keep_groups_that_its_wider_action_would_swell(rows, weight, why):
     leader = Leader()
     assert not leader.write(*((INSERT, one_shot(n, weight)) for n in range(rows)))
-    found = []
-
-    def look():
-        found.extend((yield from misfits(leader.contents, leader.schema, selecting(255)[1], most=1)))
-
-    list(look())
+    found = misfits(leader.contents, leader.schema, selecting(255)[1])
     assert why in found[0]
 
 

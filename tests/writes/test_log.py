@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tasuki.control.entries import _in_steps
+from tasuki.control.pacing import in_steps
 from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import QuotaError
 from tasuki.p4 import Call, Masked
@@ -64,7 +64,7 @@ def test_a_receipt_takes_little_room_for_the_updates_that_were_rejected():
     write = Write([SCHEMA.check(Update(Verb.INSERT, row))] * 20_000, False, Repeatable.of("key", b"sent"))
 
     def decide():
-        rejections = asyncio.run(_in_steps(writes.decide(write))).rejections
+        rejections = asyncio.run(in_steps(writes.decide(write))).rejections
         return {place: each if place <= 10 else each.code for place, each in rejections.items()}
 
     first = decide()

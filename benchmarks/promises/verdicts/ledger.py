@@ -1,7 +1,6 @@
 """Holds the ledger's steps against a model of what versions, undos and writes do to entries.
 
-The model is docs/entries.md. Where that leaves a choice, it allows each outcome, and follows the one that was
-read. It also follows a wrong reading, so that one breach is told once.
+The model is docs/entries.md. It follows a wrong reading, so that one breach is told once.
 """
 
 import math
@@ -40,18 +39,29 @@ def _fit(rows: Rows, program: str) -> bool:
 
 @dataclass(frozen=True)
 class Outcome:
-    """The entries after a step. `writes` counts those since a document gave them, where that is certain."""
+    """The entries after a step, and the `file` that the writes are a difference from.
+
+    `inserted` numbers the rows that writes added, in their order. `set_aside` has the writes that an edit did
+    not keep as writes, each with that number.
+    """
 
     rows: Rows
-    writes: int | None
-    discarded_writes: int | None = 0
+    file: Rows
+    inserted: dict[Cell, float] = field(default_factory=dict)
+    set_aside: dict[Cell, tuple[int | None, float | None]] = field(default_factory=dict)
+    discarded_rows: int = 0
+
+    def writes(self) -> dict[Cell, tuple[int | None, float | None]]:
+        """Every value is drawn once, so no write leaves a row as its file has it."""
+        differing = (cell for cell in self.rows | self.file if self.rows.get(cell) != self.file.get(cell))
+        return {cell: (self.rows.get(cell), self.inserted.get(cell)) for cell in differing}
 
 
 @dataclass
 class Model:
     version: int = 0
     revision: int = 0
-    present: Outcome = field(default_factory=lambda: Outcome({}, 0))
+    present: Outcome = field(default_factory=lambda: Outcome({}, {}))
     programs: dict[int, str] = field(default_factory=dict)
     beginnings: dict[int, Outcome] = field(default_factory=dict)
     serving: dict[int, Shown] = field(default_factory=dict)  # Each version that packets may still meet.
@@ -61,15 +71,13 @@ class Model:
         """Follow one step, and return what is wrong with its answer and with the reading after it."""
         flaws = [f"got {step['status']} {step['answer']}"] * (not (may_be_refused or self._may_answer(step)))
         is_done = step["status"] in (200, 201) and step["action"] in ("write", "edit", "undo")
-        allowed, read = self._outcomes(step) if is_done else [self.present], _rows(step["read"]["rows"])
-        found = [
-            outcome
-            for outcome in allowed
-            if outcome.rows == read and _ranking(outcome.rows) == _ranking(read)
-        ]
-        if not found:
-            flaws.append(f"left {read}, and not {allowed[0].rows}")
-        self.present = found[0] if len(found) == 1 else Outcome(read, None, None)
+        expected, read = self._outcome(step) if is_done else self.present, _rows(step["read"]["rows"])
+        ranking = self._ranked(
+            expected, read, is_an_edit=is_done and step["action"] != "write" and not step.get("keeps")
+        )
+        if expected.rows != read or _ranking(read) != ranking:
+            flaws.append(f"left {read}, and not {expected.rows}")
+        self.present = replace(expected, rows=read)
         if is_done:
             flaws += self._take_change(step)
         if (step["read"]["version"], step["read"]["revision"]) != (self.version, self.revision):
@@ -77,6 +85,23 @@ class Model:
             self.version, self.revision = step["read"]["version"], step["read"]["revision"]
         self.serving = {n: shown for n, shown in self.serving.items() if n >= (step["live_version"] or 0)}
         return flaws
+
+    def _ranked(self, expected: Outcome, read: Rows, *, is_an_edit: bool) -> list[Cell]:
+        """An edit that changes a rank puts its file's rows first, then other files', then inserted ones."""
+        ranking = _ranking(expected.rows)
+        if not is_an_edit:
+            return ranking
+        given = [cell for cell in ranking if cell not in expected.inserted]
+        inserted, earlier = (
+            ranking[len(given) :],
+            [cell for cell in _ranking(self.present.rows) if cell in given],
+        )
+        had_them = set(earlier) == set(given) and self.present.inserted.keys().isdisjoint(given)
+        if had_them and _ranking(self.present.file) == _ranking(expected.file):
+            return earlier + inserted
+        own = [cell for cell in given if cell in expected.file]
+        others = [cell for cell in _ranking(read) if cell in given and cell not in own]
+        return own + others + inserted
 
     def _may_answer(self, step: Note) -> bool:
         status, rows = step["status"], self.present.rows
@@ -90,33 +115,43 @@ class Model:
             written = _rows([change[1:] for change in step["changes"]])
             if not all(_fit(written, self.programs[number]) for number in self.serving):
                 return status in (200, REFUSED, WRONG)
-        if step["action"] == "edit" and step["keeps"] and not _fit(rows, step["program"]):
-            return status == REFUSED
         return status in (200, 201, 204)
 
-    def _outcomes(self, step: Note) -> list[Outcome]:
-        rows, writes = dict(self.present.rows), self.present.writes
-        if step["action"] == "write":
-            for how, table, key, value in step["changes"]:
-                rows[table, key] = value
-                if how == "delete":
-                    del rows[table, key]
-            return [Outcome(rows, None if writes is None else writes + 1)]
-        if step["action"] == "edit" and step["keeps"]:
+    def _outcome(self, step: Note) -> Outcome:
+        if step["action"] != "write":
+            return self._after_an_edit(step)
+        rows, inserted = dict(self.present.rows), dict(self.present.inserted)
+        for place, (how, table, key, value) in enumerate(step["changes"]):
+            rows[table, key] = value
+            if how == "insert":
+                inserted[table, key] = step["answer"]["revision"] + place / len(step["changes"])
+            if how == "delete":
+                del rows[table, key]
+                inserted.pop((table, key), None)
+        return replace(self.present, rows=rows, inserted=inserted)
+
+    def _after_an_edit(self, step: Note) -> Outcome:
+        present, tables, writes = self.present, TABLES[step["program"]], self.present.writes()
+        file = self.beginnings[step["to"]].file if step["action"] == "undo" else _rows(step["rows"])
+        rows, on_top = file, {}
+        if step["action"] == "undo":
+            for number in range(step["to"] + 1, self.version + 1):
+                on_top |= self.beginnings[number].set_aside
+            on_top |= writes
+        elif step["keeps"]:
             old_tables = TABLES[self.programs[self.version]]
-            own = {cell: value for cell, value in _rows(step["rows"]).items() if cell[0] not in old_tables}
-            return [Outcome(rows | own, writes)]
-        if step["action"] == "edit":
-            return [Outcome(_rows(step["rows"]), 0, writes)]
-        beginning = self.beginnings[step["to"]]
-        restored = Outcome(beginning.rows, 0 if beginning.writes == 0 else None, writes)
-        if writes == 0 or not _fit(rows, step["program"]):
-            return [restored]
-        # As with `keep_entries`, the restored version may fill the tables that the latest lacks.
-        old_tables = TABLES[self.programs[self.version]]
-        own = {cell: value for cell, value in beginning.rows.items() if cell[0] not in old_tables}
-        kept = [Outcome(rows, writes)] + [Outcome(rows | own, writes)] * bool(own)
-        return kept + [restored] * (writes is None)
+            rows = {cell: value for cell, value in file.items() if cell[0] not in old_tables}
+            on_top = {cell: (value, present.inserted.get(cell)) for cell, value in present.rows.items()}
+        elif step["keeps"] is None:
+            on_top = {cell: each for cell, each in writes.items() if present.file.get(cell) == file.get(cell)}
+        on_top = {cell: each for cell, each in on_top.items() if cell[0] in tables}
+        merged = rows | {cell: value for cell, (value, _) in on_top.items()}
+        rows = {cell: value for cell, value in merged.items() if value is not None}
+        inserted = {cell: number for cell, (_, number) in on_top.items() if number is not None}
+        rows = dict(sorted(rows.items(), key=lambda row: inserted.get(row[0], -1)))
+        gone = [cell for cell, (value, _) in writes.items() if rows.get(cell) != value]
+        aside = {cell: each for cell, each in writes.items() if cell in gone or each[0] == file.get(cell)}
+        return Outcome(rows, file, inserted, aside, len(gone))
 
     def _take_change(self, step: Note) -> list[str]:
         answer, flaws = step["answer"], []
@@ -127,8 +162,8 @@ class Model:
             self.revision = answer["revision"]
             self.serving = {number: _after(shown, step["changes"]) for number, shown in self.serving.items()}
             return flaws
-        if self.present.discarded_writes not in (None, answer["discarded_writes"]):
-            flaws.append(f"discarded {self.present.discarded_writes} writes, and got {answer}")
+        if self.present.discarded_rows != answer["discarded_rows"]:
+            flaws.append(f"discarded {self.present.discarded_rows} rows, and got {answer}")
         if step["read"]["revision"] < self.revision:
             flaws.append(f"left revision {step['read']['revision']} after {self.revision}")
         self.version, self.revision = self.version + 1, step["read"]["revision"]

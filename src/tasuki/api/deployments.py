@@ -2,7 +2,7 @@
 
 from typing import Any, Literal
 
-from pydantic import Field
+from pydantic import Field, computed_field
 
 from tasuki.api.base import Document, Input, Reason
 
@@ -36,11 +36,13 @@ class DeploymentRequest(Input):
     """What p4c-bm2-ss wrote, for v1model."""
     entries: dict[str, Any] | str | None = None
     """The P4 tutorials' runtime file, `{"table_entries": [...]}`, or simple_switch_CLI commands as text."""
-    # Gains an edit that loses no write, and shares the log of writes instead of copying it. No gain in time
-    # was measured. It is off so that a file says all that a version holds. Turn it on where entries are
-    # written at run time. See journal/one-revision-for-each-packet.md.
-    keep_entries: bool = False
-    """Start from the present entries, writes included. `entries` then fills only the tables that are new."""
+    keep_entries: bool | None = None
+    """Without it, what has changed in `entries` is applied to the present entries, so written rows stay.
+
+    True keeps the present entries, and `entries` fills only the tables that are new. False replaces them.
+    """
+    added_params: dict[str, dict[str, int | str]] = Field(default_factory=dict)
+    """By action and parameter, the value that rows get which were written before it had that parameter."""
     ports: list[Port] = Field(min_length=1)
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
@@ -60,13 +62,21 @@ class Acknowledgement(Document):
 
     version: int
     metadata_bytes: int
-    discarded_writes: int = 0
-    """How many writes had been made to the entries that this version's own replace."""
+    discarded_rows: int = 0
+    """How many written rows it does not keep. An undo brings them back."""
+    restored_rows: int = 0
+    """How many rows an undo brings back."""
     warnings: tuple[Reason, ...] = ()
     """One for each register, counter or meter that loses cells or bits with this version, or is gone.
 
     One more, `single_failure`, names any machine, domain or switch whose failure would stop its flows.
     """
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def discarded_writes(self) -> int:
+        """The earlier name of `discarded_rows`."""
+        return self.discarded_rows
 
 
 class Deployment(Document):
@@ -117,7 +127,9 @@ class Version(Document):
     digest: str = ""
     """The SHA-256 of the document, as it was submitted."""
     writes: int = 0
-    """Of the latest version: how many writes its entries have had since a document last gave them."""
+    """Of the latest version: how many writes its entries have had since they were only a file's."""
+    discarded_rows: int = 0
+    """How many written rows it did not keep."""
     metadata_bytes: int
     arrived_s: float | None
     """When its request reached the leader."""
@@ -183,8 +195,20 @@ class Plan(Document):
     moves: tuple[PlannedMove, ...] = ()
     """These would be made one after another, before the version is acknowledged."""
     waves: int = 0
-    discarded_writes: int = 0
+    discarded: dict[str, int] = Field(default_factory=dict)
+    """How many written rows it would not keep, by table, action profile or value set."""
     expected_s: float = 0.0
     """From the acknowledgement until it is live, if nothing else is rolling out."""
     warnings: tuple[Reason, ...] = ()
     reasons: tuple[Reason, ...] = ()
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def discarded_rows(self) -> int:
+        return sum(self.discarded.values())
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def discarded_writes(self) -> int:
+        """The earlier name of `discarded_rows`."""
+        return self.discarded_rows

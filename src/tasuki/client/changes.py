@@ -1,6 +1,5 @@
 """What differs between two versions of a deployment, by meaning and not by text."""
 
-from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from dataclasses import dataclass, fields, replace
 from typing import Any, Literal, TypeVar
@@ -28,8 +27,6 @@ _TABLE_PARTS = {
     "direct_meter": "meter",
     "has_idle_timeouts": "idle time-outs",
 }
-_AMONG_THE_ROWS = ("multicast_group_entries", "clone_session_entries")
-_CONFIGS_AMONG_THE_ROWS = ("digest_entries", "meter_entries")
 _PROGRAM_PARTS = ("headers", "parser", "deparser", "checksums", "stacks", "errors", "aliases")
 
 
@@ -43,7 +40,7 @@ class Change:
 
 
 def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
-    """List what submitting a document would change. Entries are compared with the present ones."""
+    """List what a document changes, beside the written rows that it `discards`."""
     wanted = msgspec.json.decode(body)
     try:
         latest = client.versions(name)[-1]
@@ -52,21 +49,15 @@ def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
     present = msgspec.json.decode(client.document(name, latest.number, with_kept_settings=True))
     if wanted.get("keep_entries"):
         return changes(present, wanted, keeps_entries=True)
-    if not (latest.writes or present.get("keep_entries")):
-        return changes(present, wanted)
+    return changes(
+        present, wanted, last_file=msgspec.json.decode(client.document(name, latest.number, file=True))
+    )
 
-    # Some present rows cannot be said in a file, such as one whose group is empty. They all go.
-    tables = p4.load_program(present["program"], present.get("entries")).tables()
-    rows, unsayable = [], Counter[str]()
-    for row in client.entries(name).table_entries:
-        if row["table"] in tables and row.get("actions") != []:
-            rows.append(row)
-        else:
-            unsayable[row["table"]] += 1
-    found = changes(present, wanted, old_rows=rows)
-    for table, count in sorted(unsayable.items()):
-        found.append(Change("~", f"entries of {table}", f"{count:,} that a controller wrote are replaced"))
-    return found
+
+def discards(plan: api.Plan) -> list[Change]:
+    """List the written rows that a plan would discard. The leader counts them: there may be millions."""
+    counts = sorted(plan.discarded.items())
+    return [Change("-", f"written rows of {name}", f"{count:,} discarded") for name, count in counts]
 
 
 def changes_between(client: Client, name: str, old: int, new: int) -> list[Change]:
@@ -85,22 +76,20 @@ def changes_between(client: Client, name: str, old: int, new: int) -> list[Chang
 
 
 def changes(
-    old: Document, new: Document, *, keeps_entries: bool = False, old_rows: list[api.Row] | None = None
+    old: Document, new: Document, *, keeps_entries: bool = False, last_file: Document | None = None
 ) -> list[Change]:
     """List the differences in program, entries and ports between two documents, with both given inline.
 
     If the new one `keeps_entries`, only its new tables take its rows, and its settings add to the old ones.
-    `old_rows` are what the old one's tables hold by now.
+    Otherwise its rows are compared with those of the `last_file`, if a controller has made versions since.
     """
-    programs = [p4.load_program(each["program"], each.get("entries")) for each in (old, new)]
+    files = last_file or old, new
+    programs = [p4.load_program(each["program"], each.get("entries")) for each in files]
+    before, after = (p4.load_entries(each.get("entries"), p) for each, p in zip(files, programs, strict=True))
     settings = [p4.read_settings(each.get("entries")) for each in (old, new)]
-    old_file = old.get("entries") or {}
-    if old_rows is not None:
-        old_file = {key: part for key, part in old_file.items() if key not in _AMONG_THE_ROWS}
-        old_file["table_entries"] = old_rows
-        for key in _CONFIGS_AMONG_THE_ROWS:
-            old_file[key] = [{**entry, "config": None} for entry in old_file.get(key, ())]
-    before, after = p4.load_entries(old_file, programs[0]), p4.load_entries(new.get("entries"), programs[1])
+    if last_file and new.get("keep_entries") is None:
+        kept = settings[0].kept_by_a_merge(p4.read_settings(last_file.get("entries")), settings[1])
+        settings[1] = settings[1].overridden_by(kept)
     if keeps_entries:
         added_tables = programs[1].tables().keys() - programs[0].tables().keys()
         before = p4.Entries(

@@ -89,12 +89,19 @@ class Client:
             return None
         if latest.digest != digest(body):
             return None
-        return latest if not latest.writes or msgspec.json.decode(body).get("keep_entries") else None
+        replaces_writes = latest.writes and msgspec.json.decode(body).get("keep_entries") is False
+        return None if replaces_writes else latest
 
-    def document(self, name: str, version: int, *, with_kept_settings: bool = False) -> bytes:
-        """Return a version as it was submitted, with its program and entries inline."""
+    def document(
+        self, name: str, version: int, *, with_kept_settings: bool = False, file: bool = False
+    ) -> bytes:
+        """Return a version as it was submitted, with its program and entries inline.
+
+        Its `file` is the same, unless a controller made it. Then that is the last one that was applied.
+        """
         path = _path("deployments", name, "versions", str(version))
-        query = {"with_kept_settings": "true"} if with_kept_settings else {}
+        options = {"with_kept_settings": with_kept_settings, "file": file}
+        query = {option: "true" for option, is_set in options.items() if is_set}
         return self._transport.send(Request("GET", path, SOLVE_TIMEOUT_S, None, query))
 
     def program_json(self, name: str) -> bytes:

@@ -51,9 +51,6 @@ def deployment_text(name: str, program_file: str, program: p4.Program, ports: li
         lines.append(f"  - {{from: {source.port}, to: {target.port}, pps: {_DEMAND_PPS}, packet_bytes: 256}}")
     lines += [
         "",
-        "# Without this, each `apply` replaces what `tasuki entries` or a controller has written.",
-        "# keep_entries: true",
-        "",
         "# Fill the tables here, or later with `tasuki entries add` or through `tasuki connect`.",
         "# entries:",
         "#   table_entries:",

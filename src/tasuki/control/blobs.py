@@ -83,7 +83,7 @@ def _successive_requests(state: State) -> Iterator[tuple[str, str]]:
 def _named_by(state: State) -> set[str]:
     named = _named_by_releases(state)
     for version in state.versions.values():
-        named.update((version.document, version.submitted, *version.started_from))
+        named.update(version.blobs)
     return named
 
 
@@ -93,7 +93,7 @@ def named_by_tenant(state: State, tenant: str) -> set[str]:
     documents: set[str] = set()
     for version in state.versions.values():
         if version.deployment in own:
-            documents.update((version.document, version.submitted, *version.started_from))
+            documents.update(version.blobs)
     return documents.union(*(_named_by_builds(state.releases_of(each)) for each in own.values()))
 
 

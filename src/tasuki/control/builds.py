@@ -96,7 +96,7 @@ def compile_version(
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
         program = load_program(request.program, request.entries, without=without, is_new=True)
         entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
-        if kept and kept.catalog:
+        if kept:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
         check_groups(selecting, entries)
@@ -166,22 +166,15 @@ def compile_version(
 
 
 def catalog_of(name: str, body: bytes) -> bytes:
-    """Work out the catalog of a version that was compiled before builds had one."""
+    """Encode the schema and the entries that a deployment's document gives."""
     request = read_request(name, body)
     program = load_program(request.program, request.entries)
     return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
 
 
-def schema_of(request: Request) -> Schema | None:
-    """Return what could be written to a request's program, or None if that is to be refused anyway."""
-    try:
-        return _schema(request, load_program(request.program, request.entries))
-    except UnsupportedError:
-        return None
-
-
 def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
-    return Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+    schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+    return schema.with_added_params(request.added_params)
 
 
 def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:

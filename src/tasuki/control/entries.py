@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import time
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Mapping, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Generic, TypeVar
@@ -13,9 +13,8 @@ from typing import Generic, TypeVar
 import structlog
 
 from tasuki.control.blobs import Blobs
-from tasuki.control.builds import catalog_of
 from tasuki.control.callers import commit_guard, require_token
-from tasuki.control.pacing import Pace
+from tasuki.control.pacing import Pace, in_steps
 from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
 from tasuki.entries import (
@@ -25,16 +24,14 @@ from tasuki.entries import (
     Rejection,
     Schema,
     Update,
-    Verb,
     View,
     read_write,
 )
 from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import encode
 from tasuki.entries.keeping import rates_of_direct_meters
-from tasuki.entries.masks import mend_keys
+from tasuki.entries.merging import Edit, Merged, Mode
 from tasuki.errors import (
-    ConflictError,
     DeposedError,
     InputError,
     NotFoundError,
@@ -44,11 +41,10 @@ from tasuki.errors import (
 )
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX
-from tasuki.rollout import Build, Deployment, Release, Situation, intent, version_key
+from tasuki.rollout import Build, Deployment, Release, Situation, intent
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, compact, writer
-from tasuki.writes.log import Snapshot
 from tasuki.writes.rates import ByteRates
 
 LARGEST_INLINE_BYTES = 16 << 10
@@ -56,7 +52,6 @@ LARGEST_INLINE_BYTES = 16 << 10
 _POLL_S = 0.005
 _OWED_IN_PASSING_S = 1.0
 """A write that finds more owed for those just before it waits again."""
-_MEND_AGAIN_AFTER_S = 1.0
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
 """The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
@@ -74,14 +69,6 @@ class Reading(Generic[Found]):
     version: int
     revision: int
     found: Found
-
-
-@dataclass(frozen=True, slots=True)
-class Start:
-    """The entries that a coming version starts from. `log` is a snapshot of the writes among them."""
-
-    kept: Kept
-    log: bytes = b""
 
 
 class Entries:
@@ -151,21 +138,15 @@ class Entries:
             packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
             return CheckedUpdate.decode_all(packed)
 
-        repeatable = self._repeatable(name, document, tenant, idempotency_key)
+        repeatable = self._repeatable(document, tenant, idempotency_key)
         if earlier := await self.earlier_answer(name, repeatable, age_s=age_s):
             return earlier
         return await self._write(name, check, Write((), repeatable=repeatable), tenant)
 
-    def _repeatable(
-        self, name: str, document: bytes, tenant: str | None, key: str | None
-    ) -> Repeatable | None:
-        """Receipts outlive a tenant, whose name may go to another. Those of 0.3.0 have the bare key."""
-        bare, rights = Repeatable.of(key, document), self._state.tenants.get(tenant or "")
-        if bare is None or rights is None:
-            return bare
-        if self._writer.deployment(intent.find(self._state, name).id).has_receipt(bare):
-            return bare
-        return Repeatable.of(f"{rights.created_s}/{key}", document)
+    def _repeatable(self, document: bytes, tenant: str | None, key: str | None) -> Repeatable | None:
+        """Receipts outlive a tenant, whose name may go to another."""
+        rights = self._state.tenants.get(tenant or "")
+        return Repeatable.of(f"{rights.created_s}/{key}" if key and rights else key, document)
 
     async def earlier_answer(
         self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0
@@ -206,7 +187,7 @@ class Entries:
 
     def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:
         """Raise if a request's key is another's."""
-        self._writer.deployment(deployment.id).earlier_answer(repeatable, ())
+        self._writer.deployment(deployment.id).require_unused(repeatable)
 
     def election_ids(self, deployment: str) -> dict[str, int]:
         """Return the highest of each role, as it is stored."""
@@ -268,27 +249,39 @@ class Entries:
 
     # For the one edit of a deployment whose turn it is
 
-    async def keep(
-        self, deployment: Deployment, schema: Schema, *, dry: bool, restored: View | None = None
-    ) -> Start | list[str]:
-        """Give a coming version the present entries, or else name some that it cannot keep.
+    def has_only_its_file(self, deployment: Deployment) -> bool:
+        """Say whether the entries are the latest version's own file, with no write. Writes must be held."""
+        return self._writer.deployment(deployment.id).has_only_its_file
 
-        Unless the run is `dry`, it gets every write from now on too, until `end_admission`.
+    def written_tables(self, deployment: Deployment) -> frozenset[str]:
+        return frozenset(space.name for space in self._writer.deployment(deployment.id).written_spaces)
+
+    async def base(self, deployment: Deployment) -> Catalog:
+        """Return the entries that the latest version started from."""
+        async with self._opened(deployment) as writes:
+            return writes.latest_catalog
+
+    async def merge(self, deployment: Deployment, edit: Edit, *, dry: bool) -> tuple[Merged, Kept | None]:
+        """Work out a coming version's entries. There is no `Kept` if it has misfits, or keeps nothing.
+
+        Unless the run is `dry`, a version that keeps entries gets every later write, until `end_admission`.
         """
         async with self._opened(deployment) as writes:
-            if misfits := await _in_steps(writes.misfits(schema)):
-                return misfits
+            merged = await in_steps(writes.merge(edit))
+            if merged.misfits or edit.mode is Mode.REPLACE:
+                return merged, None
+            schema, lineage = merged.catalog.schema, writes.latest.build.lineage
             clones = _clones_to_keep(writes, schema)
-            if restored and any(map(restored.count, restored.schema.session_spaces)):
-                clones |= {space.name for space in restored.schema.session_spaces}
-            if dry:
-                return Start(replace(await _in_steps(writes.carry_over(schema)), clones=clones))
-            if writes.revision > writes.feeding.revision:
-                await self._wait(writes, live=0)
-            kept = await _in_steps(writes.keep_for(schema, restored))
-            start = Start(replace(kept, clones=clones), writes.snapshot(kept.lineage))
-        await self._wait(writes, live=0)
-        return start
+            if merged.restored_rows and any(space in merged.rewritten for space in schema.session_spaces):
+                clones |= {space.name for space in schema.session_spaces}
+            if not dry:
+                if writes.revision > writes.feeding.revision:
+                    await self._wait(writes, live=0)
+                lineage = await in_steps(writes.begin_admission(merged))
+        if not dry:
+            await self._wait(writes, live=0)
+        follows_the_latest = edit.mode is not Mode.UNDO
+        return merged, Kept(lineage, merged.catalog.encode(), clones, follows_the_latest)
 
     async def clones_to_keep(
         self, deployment: Deployment, schema: Schema, left_out: Set[str]
@@ -304,43 +297,23 @@ class Entries:
                 writes.refuse_sessions()
             return _clones_to_keep(writes, schema)
 
-    async def snapshot(self, deployment: Deployment) -> tuple[Release, bytes]:
-        """Return the latest release, and all of its log, once that is durable."""
-        async with self._opened(deployment) as writes:
-            found = writes.latest, writes.snapshot(writes.latest.build.lineage)
-        await self._wait(writes, live=0)
-        return found
-
-    @staticmethod
-    async def view_of(catalog: bytes, snapshot: bytes) -> View:
-        """Return the entries that a version started from."""
-        decoded = Catalog.decode(catalog)
-        contents = await _in_steps(DeploymentWrites.replay(decoded, Snapshot.decode(snapshot).records))
-        return View(decoded.schema, contents)
-
-    async def restore(self, deployment: Deployment, catalog: bytes, snapshot: bytes) -> Start:
-        """Give the coming version the entries that an earlier one started from. Writes must be held."""
-        schema, then = Catalog.schema_in(catalog), Snapshot.decode(snapshot)
-        has_sessions = any(space in each.changes for each in then.records for space in schema.session_spaces)
-        clones = frozenset(space.name for space in schema.session_spaces if has_sessions)
-        async with self._opened(deployment) as writes:
-            lineage = writes.restore_for(deployment.version + 1, schema, then)
-        await self._wait(writes, live=0)
-        return Start(Kept(lineage, catalog, clones), snapshot)
-
-    async def make_room(self, deployment: Deployment, build: Build, catalog: bytes) -> dict[str, int]:
+    async def make_room(
+        self, deployment: Deployment, build: Build, catalog: bytes, *, dry: bool
+    ) -> dict[str, int]:
         """Have writes leave room for a coming build's entries, in the segments that it keeps.
 
         If they have taken that room already, return the size of each table that lacks it.
         """
         async with self._turn(deployment):
             writes = self._writer.deployment(deployment.id)
-            if not (writes.has_writes or writes.revision > writes.feeding.revision):
+            is_unwritten = not (writes.has_writes or writes.revision > writes.feeding.revision)
+            if is_unwritten and not dry:
                 writes.leave_room_for(build, catalog)
-                return {}
+        if is_unwritten:
+            return {}
         async with self._opened(deployment) as writes:
-            overfull = await _in_steps(writes.overfull_tables(build, catalog))
-            if not overfull:
+            overfull = await in_steps(writes.overfull_tables(build, catalog))
+            if not (overfull or dry):
                 writes.leave_room_for(build, catalog)
             return overfull
 
@@ -368,17 +341,6 @@ class Entries:
         """Return the oldest version that a write would have to fit."""
         return min((release.version for release in self._writer.deployment(deployment).releases), default=0)
 
-    def has_writes(self, deployment: str) -> bool:
-        return self._writer.deployment(deployment).has_writes
-
-    async def written_rows(self, name: str) -> dict[str, int]:
-        """Count, by table, the rows that a deployment's switches hold beside their banks."""
-        deployment = self._state.named(name)
-        if deployment is None or not self.has_writes(deployment.id):
-            return {}
-        async with self._opened(deployment) as writes:
-            return writes.written_rows()
-
     async def meter_rates(self, deployment: Deployment) -> Mapping[str, Mapping[bytes, bytes]]:
         """Return the present rates of its direct meters' rows, which say where their buckets are."""
         target = self._state.release(deployment.target)
@@ -389,14 +351,8 @@ class Entries:
                 return rates_of_direct_meters(writes.view(writes.latest))
         return {}
 
-    def writes_before(self, deployment: str, version: int) -> int:
-        """Count the writes to the entries that were the latest before a version, which may not exist yet."""
-        return self._writer.deployment(deployment).writes_before(version)
-
-    def writes_discarded_by(self, deployment: str, version: int) -> int:
-        """Count the writes that a recent version has discarded. It is 0 for one that is long past."""
-        writes = self._writer.deployment(deployment)
-        return writes.writes_before(version) if version in writes.writes else 0
+    def write_count(self, deployment: str) -> int:
+        return self._writer.deployment(deployment).write_count
 
     async def _write(
         self, name: str, check: Callable[[Schema], Awaitable[Checked]], how: Write, tenant: str | None
@@ -420,12 +376,12 @@ class Entries:
                 await asyncio.sleep(owed_s)
             await self._until_writable(deployment, how)
             async with self._opened(deployment) as writes:
-                await _in_steps(writes.count_banks())
+                await in_steps(writes.count_banks())
                 is_overtaken = not writes.is_ready_to_decide or self._is_held(deployment, how)
                 is_overtaken |= self._byte_rates.owed_s(payer, time.monotonic()) > _OWED_IN_PASSING_S
                 if not is_overtaken and writes.schema is schema:
                     bytes_before = writes.written_bytes
-                    written = await _in_steps(
+                    written = await in_steps(
                         writes.decide(replace(how, updates=updates)), lambda: guard(self._state)
                     )
                     self._byte_rates.charge(payer, writes.written_bytes - bytes_before, time.monotonic())
@@ -439,7 +395,7 @@ class Entries:
         return written
 
     async def _until_writable(self, deployment: Deployment, how: Write) -> None:
-        """Wait for an undo or a claim, and for the hosts to show that the store is not behind."""
+        """Wait for an edit or a claim, and for the hosts to show that the store is not behind."""
         deadline_s = time.monotonic() + writer.LONGEST_WAIT_S
         while not self.frozen and (
             self._is_held(deployment, how) or self._writer.awaits_a_host(deployment.id)
@@ -448,7 +404,7 @@ class Entries:
                 raise DeposedError("This orchestrator no longer leads.")
             if time.monotonic() > deadline_s:
                 raise UnavailableError(
-                    "Nothing is written yet: it waits for an undo, an atomic batch or a switch."
+                    "Nothing is written yet: it waits for an edit, an atomic batch or a switch."
                 )
             await asyncio.sleep(_POLL_S)
         if self.frozen:
@@ -464,22 +420,10 @@ class Entries:
             writes = self._writer.deployment(deployment.id)
             while not writes.is_open:
                 for name in writes.missing_catalogs():
-                    blob = await (self._blobs.get(name) if name else self._old_catalog(deployment, writes))
-                    writes.catalogs[name] = Catalog.decode(blob)
+                    writes.catalogs[name] = Catalog.decode(await self._blobs.get(name))
                 if not writes.missing_catalogs():
-                    await _in_steps(writes.open())
+                    await in_steps(writes.open())
             yield writes
-
-    async def _old_catalog(self, deployment: Deployment, writes: DeploymentWrites) -> bytes:
-        """Work out the catalog that a build of an older Tasuki lacks. Two such could not be told apart."""
-        numbers = {release.version for release in writes.releases if not release.build.catalog}
-        version = self._state.versions.get(version_key(deployment.id, min(numbers, default=0)))
-        if len(numbers) != 1 or version is None:
-            raise ConflictError(
-                f"The rollout of {deployment.name} began before an upgrade, and must end first."
-            )
-        body = await self._blobs.get(version.document)
-        return await self._workers.run(partial(catalog_of, deployment.name, body), deployment.tenant or None)
 
     async def _wait(self, writes: DeploymentWrites, *, live: int) -> None:
         if self._has_ended:
@@ -530,31 +474,6 @@ class Entries:
             for ticket in list(self._answers):
                 self._settle(ticket, DeposedError("This orchestrator no longer leads."))
 
-    async def mend_old_rows(self) -> None:
-        """Rewrite, once, the rows that an earlier Tasuki stored with keys that can never match."""
-        waiting = list(self._state.deployments)
-        while waiting:
-            waiting = [each for each in waiting if not await self._mend_rows_of(each)]
-            await asyncio.sleep(_MEND_AGAIN_AFTER_S if waiting else 0)
-
-    async def _mend_rows_of(self, deployment_id: str) -> bool:
-        """Say whether that is done. A write fails whole if it meets others that came since the read."""
-        try:
-            writes = self._writer.deployment(deployment_id)
-            if writes.has_mended_keys:
-                return True
-            name = self._state.deployments[deployment_id].name
-            if updates := (await self.read(name, mend_keys, is_charged=False)).found:
-                ends_with_a_delete = len(updates) > MOST_UPDATES and updates[MOST_UPDATES].verb is Verb.INSERT
-                await self.write(name, updates[: MOST_UPDATES - ends_with_a_delete], Write(()))
-                return False
-            writes.note_mended_keys()
-        except NotFoundError:
-            pass
-        except TasukiError:
-            return False
-        return True
-
     def _carry_out(
         self, output: writer.Output, tasks: asyncio.TaskGroup, on_caught_up: Callable[[], None]
     ) -> None:
@@ -594,20 +513,6 @@ def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
     """With a session, a new version may leave out only those clones that are left out already."""
     names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions)
     return names.difference(tables_left_out(writes.latest.chain.warnings))
-
-
-async def _in_steps(steps: Generator[None, None, Found], check: Callable[[], None] = lambda: None) -> Found:
-    """Let the event loop do other work between steps. If `check` raises before one, the rest are left."""
-    pace = Pace()
-    with contextlib.closing(steps):
-        while True:
-            check()
-            try:
-                next(steps)
-            except StopIteration as end:
-                result: Found = end.value
-                return result
-            await pace.step()
 
 
 def _read_packed(document: bytes, schema: bytes) -> bytes:

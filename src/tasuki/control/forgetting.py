@@ -24,7 +24,7 @@ from tasuki import p4
 from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, View, items
-from tasuki.errors import ConflictError, TasukiError
+from tasuki.errors import TasukiError
 from tasuki.forwarding.epochs import epoch_and_counter
 from tasuki.p4.limits import MAX_SIZE
 from tasuki.rollout import Deployment, State, Totals, owner_of
@@ -127,8 +127,6 @@ class _Rows:
                     await self._pace.step()
 
     def _new_keys(self, view: View) -> list[tuple[str, p4.TableSignature, set[bytes]]]:
-        if not view.schema.knows_direct_counters:
-            raise ConflictError("A version of an older Tasuki does not say which rows count.")
         found = []
         for name, counter in view.schema.direct_counters.items():
             table = view.schema.tables[name]

@@ -78,7 +78,7 @@ class FabricChangedError(Exception):
 class Document:
     """A deployment's body as it was sent, and as a worker has parsed it.
 
-    It has either the entries that it keeps, or how many written rows its own must fit beside in each table.
+    It may have entries that it keeps, and how many written rows its own must fit beside in some tables.
     Its own rows keep the buckets that they have by the present `meter_rates`.
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong.
@@ -293,7 +293,6 @@ class Leader:
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
                 self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
-                self._tasks.create_task(self.entries.mend_old_rows())
                 while True:
                     await self._turn()
         finally:
@@ -476,7 +475,7 @@ class Leader:
         """
         build = job.earlier[-1]
         clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
-        return Kept(build.lineage, await self.blobs.get(build.catalog) if build.catalog else None, clones)
+        return Kept(build.lineage, await self.blobs.get(build.catalog), clones)
 
     async def _refresh_mirrors(self) -> None:
         while True:

@@ -10,7 +10,7 @@ import structlog
 import uvloop
 
 from tasuki.addresses import host_and_port
-from tasuki.control import ledger, lineage, schema
+from tasuki.control import ledger, lineage, old_entries, schema
 from tasuki.control.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
 from tasuki.control.forgetting import forget_counts
@@ -153,6 +153,7 @@ async def is_out_of_reach(address: str) -> bool:
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     stored = await term.load()
     migration = await asyncio.to_thread(schema.migration, stored)
+    migration |= await old_entries.conversion(term, schema.applied(stored, migration))
     await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)

@@ -6,8 +6,13 @@ work is cut by the clock, and those who have used their slice take turns, one to
 """
 
 import asyncio
+import contextlib
 import time
 import weakref
+from collections.abc import Callable, Generator
+from typing import TypeVar
+
+Found = TypeVar("Found")
 
 SLICE_S = 0.002
 
@@ -30,3 +35,17 @@ class Pace:
     @property
     def is_due(self) -> bool:
         return time.monotonic() > self._slice_ends_s
+
+
+async def in_steps(steps: Generator[None, None, Found], check: Callable[[], None] = lambda: None) -> Found:
+    """Let the event loop do other work between steps. If `check` raises before one, the rest are left."""
+    pace = Pace()
+    with contextlib.closing(steps):
+        while True:
+            check()
+            try:
+                next(steps)
+            except StopIteration as end:
+                result: Found = end.value
+                return result
+            await pace.step()

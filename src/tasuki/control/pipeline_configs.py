@@ -4,7 +4,7 @@ All of this runs in a worker. It is apart from the server so that a worker need 
 """
 
 import pickle
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -16,12 +16,14 @@ from google.protobuf.message import DecodeError
 
 from tasuki.control.request import read_request
 from tasuki.entries import Schema
+from tasuki.entries.merging import Mode
 from tasuki.errors import InputError
-from tasuki.p4 import Settings, load_externs, load_profiles, load_program, read_settings
+from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, load_program, read_settings
 from tasuki.p4.bmv2.renaming import follow_crcs
+from tasuki.p4.digests import digest_table
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
-_REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
+_REPLACED_KEYS = ("program", "entries", "keep_entries", "added_params", "p4info", "cookie")
 _DEVICE_DATA_FIELD = 3
 _BYTES_FOR_EACH_PICKLED = 8
 
@@ -58,7 +60,7 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
         config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
     except DecodeError:
         raise InputError("The config is not a ForwardingPipelineConfig.") from None
-    present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    present = _keys_in(body)
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
     keys["program"] = program = _json_in(config.p4_device_config)
     settings = _settings_in(present, program)
@@ -70,14 +72,13 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
         keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
     if config.HasField("cookie"):
         keys["cookie"] = config.cookie.cookie
-    if keep_entries:
-        keys["keep_entries"] = True
+    keys["keep_entries"] = keep_entries
     return msgspec.json.encode(keys)
 
 
 def with_settings(body: bytes, added: Settings) -> bytes | None:
     """Return a document that keeps the present entries and has more settings, or None if it has those."""
-    present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    present = _keys_in(body)
     settings = _settings_in(present, present["program"])
     changed = {  # A set that is emptied stays named, or else it would keep its members.
         name: members
@@ -92,32 +93,64 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
     return msgspec.json.encode({**present, "entries": entries, "keep_entries": True})
 
 
-def with_settings_kept(earlier_body: bytes, body: bytes, *, is_undo: bool) -> bytes | None:
-    """Add to a document that keeps entries the last version's settings. Return None if it lacks none.
+@dataclass(frozen=True, slots=True)
+class KeptSettings:
+    """A document with the settings that it keeps, if it lacked any, and the written value sets that go."""
 
-    Its author may never have seen those that a controller added, and the entries could not be kept without.
-    An undo goes back to its own value sets and CRCs, since each change of those is a version.
+    body: bytes | None
+    discarded: tuple[str, ...]
+
+
+def keep_settings(
+    latest: bytes, last_file: bytes, body: bytes, mode: Mode, written_tables: Set[str]
+) -> KeptSettings:
+    """Add to a document those of the latest version's settings that it keeps, though it lacks them.
+
+    A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
+    goes back to its own value sets and CRCs, since each change of those is a version.
     """
-    earlier, keys = (msgspec.json.decode(each, type=dict[str, msgspec.Raw]) for each in (earlier_body, body))
-    kept = _settings_in(earlier, keys["program"])
-    if is_undo:
-        kept = replace(kept, value_sets={}, crcs={})
-    if kept == Settings():
-        return None
+    earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
     entries = _entries_in(keys)
     own = read_settings(msgspec.json.encode(entries))
+    present, before = (_settings_in(each, keys["program"]) for each in (earlier, file))
+    written = Settings(
+        rated_meters=frozenset(
+            name for name in present.rated_meters if RATES_PREFIX + name in written_tables
+        ),
+        digests=frozenset(name for name in present.digests if digest_table(name) in written_tables),
+    )
+    unnamed_sets = {name: each for name, each in present.value_sets.items() if name not in own.value_sets}
+    kept = {
+        Mode.MERGE: written.overridden_by(present.kept_by_a_merge(before, own)),
+        Mode.KEEP: replace(present, value_sets=unnamed_sets),
+        Mode.REPLACE: Settings(),
+        Mode.UNDO: written,
+    }[mode]
+    value_sets = {**own.value_sets, **kept.value_sets}
+    as_they_are, as_given = (
+        read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
+    )
+    changed = as_they_are.changed_since(as_given).value_sets
+    discarded = tuple(
+        sorted(name for name, members in changed.items() if value_sets.get(name, []) != members)
+    )
     lacking = Settings(
         rated_meters=kept.rated_meters - own.rated_meters,
         digests=kept.digests - own.digests,
-        value_sets={name: members for name, members in kept.value_sets.items() if name not in own.value_sets},
+        value_sets={name: each for name, each in kept.value_sets.items() if own.value_sets.get(name) != each},
         crcs={name: crc for name, crc in kept.crcs.items() if name not in own.crcs},
     )
     if lacking == Settings():
-        return None
+        return KeptSettings(None, discarded)
     extended: dict[str, object] = dict(entries)
     for key, added in msgspec.structs.asdict(lacking.as_file()).items():
         extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
-    return msgspec.json.encode({**keys, "entries": extended})
+    extended["value_set_entries"] = Settings(value_sets=value_sets).as_file().value_set_entries
+    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded)
+
+
+def _keys_in(body: bytes) -> dict[str, msgspec.Raw]:
+    return msgspec.json.decode(body, type=dict[str, msgspec.Raw])
 
 
 def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:

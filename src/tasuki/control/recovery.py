@@ -123,8 +123,8 @@ def _possible_losses(state: State) -> Iterator[Loss]:
         deployment = state.deployments[kept.deployment]
         message = f"The request for version {kept.number} of {deployment.name} is damaged."
         yield Loss(kept.document, message, vital=kept.number in (deployment.version, deployment.live_version))
-        if kept.as_submitted:
-            yield Loss(kept.as_submitted, message, vital=False)
-        for digest in kept.started_from:
-            message = f"The entries that version {kept.number} of {deployment.name} started from are damaged."
+        for digest in {kept.submitted, kept.file} - {kept.document}:
             yield Loss(digest, message, vital=False)
+        if kept.set_aside:
+            message = f"The rows that version {kept.number} of {deployment.name} discarded are damaged."
+            yield Loss(kept.set_aside, message, vital=False)

@@ -6,8 +6,8 @@ never calls `read_request` itself: a worker does, under its memory limit, and se
 
 import ipaddress
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
@@ -18,6 +18,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import plain_request
 from tasuki.json_text import whole_if_possible
+from tasuki.p4.faults import Place, Value, decode
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -40,9 +41,10 @@ class Request:
     program: bytes
     entries: bytes
     digest: str
-    keep_entries: bool = False
+    keep_entries: bool | None = None
     p4info: str | None = None
     cookie: int | None = None
+    added_params: Mapping[str, Mapping[str, Value]] = field(default_factory=dict)
 
 
 def read_request(name: str, body: bytes) -> Request:
@@ -64,11 +66,16 @@ def read_request(name: str, body: bytes) -> Request:
     for key, inline in (("program", program), ("entries", entries)):
         if not inline.startswith(b"{"):
             raise InputError(f"The deployment's `{key}` must be given inline, as an object.")
-    keep_entries = rest.get("keep_entries", False)
-    if not isinstance(keep_entries, bool):
+    keep_entries = rest.get("keep_entries")
+    if not isinstance(keep_entries, bool | None):
         raise InputError("The deployment's `keep_entries` must be true or false.")
+    with Place("added_params"):
+        added_params = decode(
+            msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
+        )
+    config = _read_config(p4info, cookie)
     return Request(
-        name, read_service(rest), program, entries, digest(body), keep_entries, *_read_config(p4info, cookie)
+        name, read_service(rest), program, entries, digest(body), keep_entries, *config, added_params
     )
 
 

@@ -114,6 +114,12 @@ def _give_deployments_run_states(tables: Tables) -> None:
             deployment["run_state"] = "opening" if has_routes else "starting"
 
 
+def _rename_what_receipts_discarded(tables: Tables) -> None:
+    """Have a repeat get the count that it got before. `old_entries.py` converts the versions and the logs."""
+    for receipt in tables["receipts"].values():
+        receipt["discarded_rows"] = receipt.pop("discarded_writes", 0)
+
+
 _STEPS_TO_4: list[Callable[[Tables], None]] = [
     _page_saved_cells,
     _date_the_builds,
@@ -149,6 +155,7 @@ def _describe_saved_cells(tables: Tables) -> None:
 _STEPS_TO_5: list[Callable[[Tables], None]] = [
     _describe_saved_cells,
     _give_deployments_run_states,
+    _rename_what_receipts_discarded,
 ]
 
 _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
@@ -179,7 +186,11 @@ def migration(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
 
 def migrated(stored: Mapping[str, bytes]) -> dict[str, bytes]:
     """Return a ledger as it would be after its migration."""
-    merged = {**stored, **migration(stored)}
+    return applied(stored, migration(stored))
+
+
+def applied(stored: Mapping[str, bytes], changes: Mapping[str, bytes | None]) -> dict[str, bytes]:
+    merged = {**stored, **changes}
     return {key: value for key, value in merged.items() if value is not None}
 
 

@@ -1,37 +1,44 @@
-"""Submits a version together with the entries that it starts from: its own, the present ones, or old ones.
+"""Submits a version together with the entries that it starts from, which `entries/merging.py` works out.
 
 All of that is decided in the edit's turn, so no other version can come in between. Writes can, and none of
-them is lost without a word:
+them is lost:
 
-- A version that keeps the present entries gets every later write too, and so each must fit it.
-- An undo that does not keep them has writes wait. They are then made to the version that it restores.
-- A version that brings its own entries says how many writes it discards.
+- A version that keeps writes gets every later one too, and so each must fit it.
+- One that starts from its file alone has writes wait. They are then made to the new version.
 """
 
+import asyncio
 import contextlib
-from dataclasses import dataclass, replace
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
-from tasuki.control.builds import schema_of
-from tasuki.control.entries import Start
+from tasuki.control.builds import catalog_of
 from tasuki.control.leader import Document, Leader
-from tasuki.control.pipeline_configs import with_settings_kept
+from tasuki.control.pipeline_configs import keep_settings
 from tasuki.digests import digest
-from tasuki.entries import Schema, View
-from tasuki.errors import ConflictError, NotFoundError
+from tasuki.entries import Catalog, Schema
+from tasuki.entries.items import encode
+from tasuki.entries.merging import Edit, Merged, Mode, SetAside
+from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Submission, intent, reconciler, version_key
+from tasuki.rollout.state import EntriesChange, Version
 from tasuki.split import tables_left_out
-from tasuki.writes import origin_of
+from tasuki.writes import Kept
+
+_MODES = {None: Mode.MERGE, True: Mode.KEEP, False: Mode.REPLACE}
+"""By a document's `keep_entries`."""
 
 
 @dataclass(frozen=True, slots=True)
 class Submitted:
-    """The reconciler's answer, and how many writes are discarded with the entries that it replaces."""
+    """The reconciler's answer, and how many written rows are discarded, by their table."""
 
     outcome: Any
-    discarded_writes: int = 0
+    discarded: Mapping[str, int] = field(default_factory=dict)
 
 
 async def submit(leader: Leader, submission: Submission, document: Document, *, of: str | None) -> Submitted:
@@ -62,11 +69,7 @@ async def _submit(leader: Leader, submission: Submission, document: Document, of
     if receipt := intent.earlier_answer(
         leader.state, submission.name, key, document=submission.sent, restores=restores
     ):
-        # An earlier leader may have died before it could count the writes that raced the edit.
-        return Submitted(
-            receipt,
-            max(receipt.discarded_writes, leader.entries.writes_discarded_by(known.id, receipt.version)),
-        )
+        return Submitted(receipt)
     if submission.base_version not in (None, known.version):
         raise ConflictError(
             f"{submission.name} is at version {known.version}, not {submission.base_version}."
@@ -102,74 +105,132 @@ class _Edit:
     dry: bool
 
     async def run(self) -> Submitted:
-        if self.submission.restores is not None:
-            return await self._undo(self.submission.restores)
-        if not self.document.request.keep_entries:
-            return await self._with_other_entries()
-        outcome = await self._with_the_present_entries()
-        return Submitted(Refusal(tuple(map(_reason, outcome)))) if isinstance(outcome, list) else outcome
+        entries, mode, file = self.leader.entries, self._mode, self._file()
+        if not self.dry:
+            await entries.hold_writes(self.known)
+        undone = [version.set_aside for version in self._undone() if version.set_aside]
+        has_its_own_file = mode is not Mode.KEEP and file == self._own_file
+        is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known)
+        if not (self.dry or is_plain or mode is Mode.REPLACE):
+            entries.release_writes(self.known)
+        document, discarded = await self._with_settings_kept()
+        change = EntriesChange(file)
+        try:
+            merging = None if is_plain else await self._merged(document, file, undone)
+        except UnsupportedError as error:
+            return Submitted(Refusal((Reason("unsupported", str(error)),)))
+        if merging:
+            merged, kept = merging
+            if merged.misfits:
+                return Submitted(Refusal(tuple(map(_reason, merged.misfits))))
+            blob = encode(merged.set_aside) if merged.set_aside.writes and not self.dry else b""
+            change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
+            revise = partial(self._revised, merged.catalog.schema)
+            document = replace(
+                document, kept=kept, blobs={change.set_aside: blob} if blob else {}, revise=revise
+            )
+            discarded += merged.discarded
+        if document.kept is None:
+            meter_rates = await entries.meter_rates(self.known)
+            document = replace(document, meter_rates=meter_rates, revise=self._with_room_for_both_banks)
+        return Submitted(
+            await self._ask(document, replace(change, discarded_rows=discarded.total())), discarded
+        )
 
-    async def _undo(self, number: int) -> Submitted:
-        """An undo keeps the entries that have been written to. Those that came with an edit go with that."""
-        entries, known = self.leader.entries, self.known
-        restored = self.leader.state.versions.get(version_key(known.id, number))
-        if restored is None:
-            raise NotFoundError(f"{known.name} no longer keeps version {number}.")
-        started_from = [await self.leader.blobs.get(each) for each in restored.started_from]
-        await entries.hold_writes(known)
-        # What a version that an older Tasuki acknowledged had kept is not known. A first one kept nothing.
-        has_nothing_to_go_back_to = number > 1 and self.document.request.keep_entries and not started_from
-        if entries.writes_before(known.id, known.version + 1) or has_nothing_to_go_back_to:
-            view = await entries.view_of(*started_from) if started_from else None
-            outcome = await self._with_the_present_entries(view)
-            if isinstance(outcome, Submitted):
-                return outcome
-        if not restored.started_from:
-            return await self._with_other_entries()
-        start = await entries.restore(known, *started_from)
-        return await self._with_other_entries(start)
+    async def _merged(
+        self, document: Document, file: str, undone: list[str]
+    ) -> tuple[Merged, Kept | None] | None:
+        """Return None if the present entries are damaged, and are to be replaced anyway."""
+        try:
+            edit = await self._edit(document, file, undone)
+            return await self.leader.entries.merge(self.known, edit, dry=self.dry)
+        except NotFoundError:
+            if self._mode is not Mode.REPLACE:
+                raise
+            return None
 
-    async def _with_other_entries(self, start: Start | None = None) -> Submitted:
-        """Replace the present entries, by those of `start` or else by those in the document."""
-        written_rows = await self.leader.entries.written_rows(self.known.name)
-        revise = None if self.dry else self._with_room_for_both_banks
-        meter_rates = await self.leader.entries.meter_rates(self.known)
-        document = replace(self.document, written_rows=written_rows, meter_rates=meter_rates, revise=revise)
-        return await self._ask(document, start)
+    @property
+    def _mode(self) -> Mode:
+        return _MODES[self.document.request.keep_entries] if self.submission.restores is None else Mode.UNDO
+
+    def _version(self, number: int) -> Version:
+        version = self.leader.state.versions.get(version_key(self.known.id, number))
+        if version is None:
+            raise NotFoundError(f"{self.known.name} no longer keeps version {number}.")
+        return version
+
+    @property
+    def _own_file(self) -> str:
+        restores = self.submission.restores
+        return self.submission.document if restores is None else self._version(restores).submitted
+
+    def _file(self) -> str:
+        """Name the document that the next edit's entries are to be compared with."""
+        if self.submission.restores is None:
+            return self._own_file if self.submission.has_a_file else self._version(self.known.version).file
+        restored = self._version(self.submission.restores)
+        if restored.lacks_its_entries:
+            raise InputError(
+                f"The entries that version {restored.number} kept were replaced before an upgrade, and are "
+                "stored nowhere. Apply its document instead, which `tasuki rollout show` prints."
+            )
+        return restored.file
+
+    def _undone(self) -> list[Version]:
+        """List the versions that an undo takes back, the latest first. A pause may keep one far older."""
+        versions, restores = self.leader.state.versions, self.submission.restores or self.known.version
+        found = (versions.get(version_key(self.known.id, n)) for n in range(self.known.version, restores, -1))
+        return list(filter(None, found))
+
+    async def _with_settings_kept(self) -> tuple[Document, Counter[str]]:
+        """Add the settings that the document keeps, and count the value sets that it discards."""
+        leader, latest = self.leader, self._version(self.known.version)
+        written = leader.entries.written_tables(self.known)
+        if latest.document == latest.file and self._mode is not Mode.KEEP and not written:
+            return self.document, Counter()
+        present = last_file = self.document.body
+        with contextlib.suppress(NotFoundError):  # One is damaged, and this very edit may heal that.
+            present = last_file = await leader.blobs.get(latest.document)
+            last_file = await leader.blobs.get(latest.file)
+        keep = partial(keep_settings, present, last_file, self.document.body, self._mode, written)
+        kept = await leader.workers.run(keep, self._tenant)
+        document = await leader.read(self.known.name, kept.body, self._tenant) if kept.body else self.document
+        return document, Counter(kept.discarded)
+
+    async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
+        blobs, latest = self.leader.blobs, self._version(self.known.version)
+        has_its_own = file == self._own_file
+        others = list({latest.file, *([] if has_its_own else [file])})
+        given, *found = await asyncio.gather(self._given_by(document.body), *map(self._earlier_file, others))
+        files = dict(zip(others, found, strict=True))
+        set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
+        return Edit(self._mode, given, given if has_its_own else files[file], files[latest.file], set_aside)
+
+    async def _given_by(self, body: bytes) -> Catalog:
+        reading = partial(catalog_of, self.known.name, body)
+        return Catalog.decode(await self.leader.workers.run(reading, self._tenant))
+
+    async def _earlier_file(self, document: str) -> Catalog:
+        """The latest version's base stands for a file that is damaged, or can no longer be read."""
+        try:
+            return await self._given_by(await self.leader.blobs.get(document))
+        except (NotFoundError, InputError, UnsupportedError):
+            return await self.leader.entries.base(self.known)
+
+    async def _revised(self, schema: Schema, document: Document, compiled: Compiled) -> Document | None:
+        """Say how a build that keeps entries must be made again, if the writes have made it wrong."""
+        if self.dry:
+            return None
+        with_clones = await self._with_clones_kept(schema, document, compiled)
+        return with_clones or await self._with_room_for_both_banks(document, compiled)
 
     async def _with_room_for_both_banks(self, document: Document, compiled: Compiled) -> Document | None:
         """Have a build made again with new segments, where writes have taken the room in the old ones."""
-        build = compiled.build
-        overfull = await self.leader.entries.make_room(self.known, build, compiled.blobs[build.catalog])
-        counted = document.written_rows or {}
+        build, counted = compiled.build, document.written_rows or {}
+        catalog = compiled.blobs[build.catalog]
+        overfull = await self.leader.entries.make_room(self.known, build, catalog, dry=self.dry)
         counts = {**counted, **{table: capacity + 1 for table, capacity in overfull.items()}}
         return None if counts == counted else replace(document, written_rows=counts)
-
-    async def _with_the_present_entries(self, restored: View | None = None) -> Submitted | list[str]:
-        """Return a list of entries instead if the version cannot keep those."""
-        entries, document = self.leader.entries, await self._with_settings_kept()
-        schema = await self.leader.workers.run(partial(schema_of, document.request), self._tenant)
-        if schema is None:  # Compiling it will give the reason.
-            return await self._ask(document)
-        start = await entries.keep(self.known, schema, dry=self.dry, restored=restored)
-        if isinstance(start, list):
-            return start
-        start = replace(start, kept=replace(start.kept, follows_the_latest=self.submission.restores is None))
-        if not self.dry:
-            entries.release_writes(self.known)
-            document = replace(document, revise=partial(self._with_clones_kept, schema))
-        return await self._ask(document, start)
-
-    async def _with_settings_kept(self) -> Document:
-        """Read the document again with the settings that its kept entries need, if it lacks any."""
-        leader, known = self.leader, self.known
-        latest = leader.state.versions.get(version_key(known.id, known.version))
-        if latest is None:
-            raise NotFoundError(f"{known.name} is deleted.")
-        earlier, is_undo = await leader.blobs.get(latest.document), self.submission.restores is not None
-        extend = partial(with_settings_kept, earlier, self.document.body, is_undo=is_undo)
-        extended = await leader.workers.run(extend, self._tenant)
-        return await leader.read(known.name, extended, self._tenant) if extended else self.document
 
     async def _with_clones_kept(
         self, schema: Schema, document: Document, compiled: Compiled
@@ -181,43 +242,15 @@ class _Edit:
         clones = await self.leader.entries.clones_to_keep(self.known, schema, left_out)
         return replace(document, kept=replace(document.kept, clones=clones)) if clones & left_out else None
 
-    async def _ask(self, document: Document, start: Start | None = None) -> Submitted:
-        submission = replace(self.submission, document=document.request.digest)
-        blobs = {}
+    async def _ask(self, document: Document, change: EntriesChange) -> Any:
+        submission = replace(self.submission, document=document.request.digest, entries=change)
         if submission.document != self.submission.document:
             submission = replace(submission, as_submitted=self.submission.document)
-            blobs[submission.as_submitted] = self.document.body
-        if start:
-            submission = replace(submission, kept_log=digest(start.log))
-            blobs[submission.kept_log] = start.log
-        if self._follows_an_unrecorded_start:
-            with contextlib.suppress(NotFoundError):  # They are damaged, and this very edit may heal them.
-                last, log = await self.leader.entries.snapshot(self.known)
-                submission = replace(submission, last_ended_with=(last.build.catalog, digest(log)))
-                blobs[digest(log)] = log
-        document = replace(document, kept=start.kept if start else None, blobs=blobs)
-        known, keeps = self.known, start is not None and origin_of(start.kept.lineage) <= self.known.version
-        count = partial(self.leader.entries.writes_before, known.id, known.version + 1)
-        submission = replace(submission, discarded_writes=0 if keeps else count())
+            document = replace(
+                document, blobs={**document.blobs, submission.as_submitted: self.document.body}
+            )
         asking = reconciler.DryRun if self.dry else reconciler.Submit
-        outcome = await self.leader.ask(asking(submission), document)
-        if keeps or isinstance(outcome, Refusal):
-            return Submitted(outcome)
-        discarded, key = count(), submission.idempotency_key
-        if key is not None and discarded != submission.discarded_writes:  # Some have raced the edit.
-            note = partial(intent.note_discarded_writes, name=known.name, key=key, count=discarded)
-            await self.leader.change(note)
-        return Submitted(outcome, discarded)
-
-    @property
-    def _follows_an_unrecorded_start(self) -> bool:
-        """Say whether the latest version has entries that Tasuki 0.3.0 kept for it, and so stored nowhere."""
-        state = self.leader.state
-        version = state.versions.get(version_key(self.known.id, self.known.version))
-        release = state.release(state.deployments.get(self.known.id, self.known).target)
-        if self.dry or version is None or release is None or version.started_from:
-            return False
-        return bool(release.build.catalog) and origin_of(release.build.lineage) < version.number
+        return await self.leader.ask(asking(submission), document)
 
     @property
     def _tenant(self) -> str | None:
@@ -225,5 +258,5 @@ class _Edit:
 
 
 def _reason(misfit: str) -> Reason:
-    remedy = "Delete or modify it first, or apply the version without `keep_entries`."
+    remedy = "Delete or modify it first, or discard all written rows with `keep_entries: false`."
     return Reason("entry_does_not_fit", f"It cannot keep {misfit}.", proven=True, remedy=remedy)

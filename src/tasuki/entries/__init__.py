@@ -7,7 +7,10 @@ groups       how much room groups of actions may take
 items        the packed form in which all of it is kept, logged and sent
 contents     the present entries, and what an update does to them
 catalog      a version's schema with the entries that it starts from
-keeping      which entries a new version can keep
+following    an item of one version, converted for another
+rows         entries as their writer thinks of them
+merging      which entries a new version starts from, and which writes that discards
+keeping      those entries, as the compiler takes them
 documents    the same in JSON
 ```
 """
@@ -16,7 +19,7 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents, TimedRow, Transaction, View
 from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, name_update, read_write
 from tasuki.entries.items import Change, Changes, Kind, Space
-from tasuki.entries.keeping import CarryOver, carry_over, fill_what_is_new, misfits, starting_entries
+from tasuki.entries.keeping import starting_entries
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import (
     Code,
@@ -32,7 +35,6 @@ from tasuki.entries.updates import (
 
 __all__ = [
     "MOST_UPDATES",
-    "CarryOver",
     "Catalog",
     "Change",
     "Changes",
@@ -53,11 +55,8 @@ __all__ = [
     "Update",
     "Verb",
     "View",
-    "carry_over",
     "describe",
     "dump_row",
-    "fill_what_is_new",
-    "misfits",
     "name_update",
     "read_write",
     "starting_entries",

@@ -97,6 +97,21 @@ class Contents:
     def users_of(self, space: Space, key: bytes) -> list[_Address]:
         return list(self._users.get((space, key), ()))
 
+    def with_calls_of_sources(self, encoded: bytes) -> bytes | Rejection:
+        """Give a body the calls that its members or its group have here."""
+        body, calls = items.decode_shallow(encoded), list[items.PackedCall]()
+        for source in body.sources:
+            value = self.get(source.space, source.key)
+            if value is None:
+                return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
+            if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
+                as_encoded = items.decode_shallow(items.body_in(value)).calls
+                return items.encode_body(
+                    ShallowBody(body.sources, as_encoded, body.metadata, body.idle_timeout_ns)
+                )
+            calls += items.decode_body(items.body_in(value)).calls * source.weight
+        return items.encode_body(Body(body.sources, tuple(calls), body.metadata, body.idle_timeout_ns))
+
 
 class TimedRow(NamedTuple):
     """A row with an idle time-out, and the revision that last wrote it, which may have left it as it was."""
@@ -306,7 +321,7 @@ class Transaction:
         self, rates: p4.TableSignature, row_id: int, config: p4.MeterConfig | None, order: int
     ) -> Rejection | None:
         """Give a row's direct meter its rates, or take them away. A row keeps its cell while it has any."""
-        space, key = Space(Kind.ROW, rates.name), _rates_key(row_id)
+        space, key = Space(Kind.ROW, rates.name), items.rates_key(row_id)
         old = self.contents.get(space, key)
         if config is None:
             if old is not None:
@@ -346,7 +361,7 @@ class Transaction:
     def set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
         """Set an item, with the calls of its sources. Those that take their calls from it become stale."""
         if items.sources_in(body):
-            resolved = self._with_calls_of_sources(items.decode_shallow(body))
+            resolved = self.contents.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
                 return resolved
             body = resolved
@@ -360,24 +375,6 @@ class Transaction:
             self.stale += self.contents.users_of(space, key)
         return None
 
-    def _with_calls_of_sources(self, body: ShallowBody) -> bytes | Rejection:
-        calls: list[items.PackedCall] = []
-        for source in body.sources:
-            value = self.contents.get(source.space, source.key)
-            if value is None:
-                return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
-            if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
-                as_encoded = items.decode_shallow(items.body_in(value)).calls
-                return items.encode_body(
-                    ShallowBody(body.sources, as_encoded, body.metadata, body.idle_timeout_ns)
-                )
-            calls += items.decode_body(items.body_in(value)).calls * source.weight
-        return items.encode_body(Body(body.sources, tuple(calls), body.metadata, body.idle_timeout_ns))
-
-
-def _rates_key(row_id: int) -> bytes:
-    return items.row_key(p4.direct_rate_match(row_id), 0)
-
 
 def _cell_in(value: bytes) -> int | None:
     return p4.cell_in(items.calls_in(value)[0])
@@ -387,5 +384,5 @@ def _with_rates(entity: Entity, rates: Mapping[bytes, bytes]) -> Entity:
     """Add its `meter_config` to a row. That is kept in the table of rates, where a switch needs it."""
     if not rates or not isinstance(entity, TableEntry):
         return entity
-    value = rates.get(_rates_key(p4.row_id(entity.match, entity.priority)))
+    value = rates.get(items.rates_key(p4.row_id(entity.match, entity.priority)))
     return replace(entity, meter_config=p4.config_in(items.calls_in(value)[0])) if value else entity

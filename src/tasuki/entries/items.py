@@ -13,6 +13,11 @@ import msgspec
 
 from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
 from tasuki.p4 import EGRESS_SESSIONS, INGRESS_SESSIONS, Call, Masked, Match, Range, TableSignature
+from tasuki.p4.metering.rates import direct_rate_match
+
+ORDER_BITS = 24
+FIRST_WRITTEN_ORDER = 1 << ORDER_BITS
+"""An inserted row's order is its revision and then its place in the write, so it is after all of a file's."""
 
 _ORDER_BYTES = 8
 _LARGEST_PLAIN_NUMBER = (1 << 64) - 1
@@ -225,6 +230,11 @@ def row_key(match: Iterable[Match], priority: int) -> bytes:
         first, second = (part.mask, part.value) if isinstance(part, Masked) else (part.low, part.high)
         numbers += (_packed(first), _packed(second))
     return encode(numbers)
+
+
+def rates_key(row_id: int) -> bytes:
+    """Return the key of a row's item in the table of its direct meter's rates."""
+    return row_key(direct_rate_match(row_id), 0)
 
 
 def numbers_in(key: bytes) -> list[int]:

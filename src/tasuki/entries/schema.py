@@ -12,7 +12,7 @@ from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
 from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Match, Range, TableSignature
-from tasuki.p4.faults import shown, unknown
+from tasuki.p4.faults import Place, Value, find, read_number, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
 
 MOST_METADATA_BYTES = 1 << 16
@@ -53,8 +53,8 @@ class Schema:
     defaults: Mapping[str, PackedCall] = field(default_factory=dict)
     direct_counters: Mapping[str, str] = field(default_factory=dict)
     unused: tuple[str, ...] = ()
-    knows_direct_counters: bool = False
-    """One that 0.3.0 stored does not."""
+    added_params: Mapping[str, Mapping[str, str]] = field(default_factory=dict)
+    """By action and parameter, the value for rows that were written without one, in hexadecimal."""
 
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
@@ -68,13 +68,29 @@ class Schema:
             {profile.name: profile for profile in profiles if tables.keys() >= set(profile.tables)},
             defaults,
             {name: table.direct_counter for name, table in tables.items() if table.direct_counter},
-            knows_direct_counters=True,
         )
 
     def with_unused_tables(self, left_out: Iterable[str] = ()) -> "Schema":
         """Make room for any group and session, but none for clones that the program has `left_out`."""
         unused = p4.unused_tables({*self.tables, *left_out})
         return replace(self, tables={**self.tables, **unused}, unused=tuple(unused))
+
+    def with_added_params(self, given: Mapping[str, Mapping[str, Value]]) -> "Schema":
+        """Raises `InputError` for a name that the program lacks, or a value that does not fit."""
+        parameters: dict[str, dict[str, int]] = {}
+        for table in self.tables.values() if given else ():
+            parameters |= {name: {each.name: each.bits for each in p} for name, p in table.actions.items()}
+        added: dict[str, dict[str, str]] = {action: {} for action in given}
+        for action, values in given.items():
+            with Place("added_params"):
+                widths = find(parameters, action, "action")
+                for name, value in values.items():
+                    with Place("action", action):
+                        added[action][name] = f"{read_number(value, find(widths, name, 'parameter')):x}"
+        return replace(self, added_params=added)
+
+    def added_arguments(self, action: str) -> dict[str, int]:
+        return {name: int(value, 16) for name, value in self.added_params.get(action, {}).items()}
 
     @classmethod
     @lru_cache(maxsize=16)
@@ -98,12 +114,30 @@ class Schema:
         names = {space.name for space in SESSION_SPACES}
         return replace(self, tables={name: each for name, each in self.tables.items() if name not in names})
 
-    def has_the_rows_of(self, origin: "Schema", table: str) -> bool:
-        """Say whether a key names the same row of a table here as in another version."""
-        old, new = origin.tables.get(table), self.tables.get(table)
-        if old is None or new is None:
-            return False
-        return (old.keys, old.has_const_entries) == (new.keys, new.has_const_entries)
+    @cached_property
+    def direct_rates(self) -> frozenset[str]:
+        """The tables that have the rates of other tables' rows."""
+        return frozenset(table.rates_table for table in self.tables.values() if table.rates_table)
+
+    def can_hold(self, space: Space) -> bool:
+        """Say whether it has a space at all. One table of sessions stands for both."""
+        if space in SESSION_SPACES:
+            return bool(self.session_spaces)
+        return space.name in (self.tables if space.kind in (Kind.ROW, Kind.DEFAULT) else self.profiles)
+
+    def is_writable(self, space: Space) -> bool:
+        """Say whether a space's items are the tenant's to write, and not the program's own."""
+        table = self.tables.get(space.name) if space.kind in (Kind.ROW, Kind.DEFAULT) else None
+        if table is None:
+            return self.can_hold(space)
+        if space.kind is Kind.DEFAULT:
+            return not table.has_const_default
+        return bool(table.keys) and not table.has_const_entries
+
+    def actions_of(self, space: Space) -> Mapping[str, tuple[p4.Parameter, ...]]:
+        """Return the actions that a space's items may call."""
+        is_a_table = space.kind in (Kind.ROW, Kind.DEFAULT)
+        return self.tables[space.name if is_a_table else self.profiles[space.name].tables[0]].actions
 
     @cached_property
     def call_bytes(self) -> Mapping[Space, int]:
@@ -214,8 +248,8 @@ class Schema:
         """Say whether a row has the rates of a cell beyond the end of its meter."""
         if not row.table.startswith(p4.RATES_PREFIX):
             return False
-        is_direct = any(table.rates_table == row.table for table in self.tables.values())
-        return not is_direct and p4.rates_in(row.match, row.calls)[0] >= self.tables[row.table].max_size
+        cell_count = self.tables[row.table].max_size
+        return row.table not in self.direct_rates and p4.rates_in(row.match, row.calls)[0] >= cell_count
 
     def _why_unsound(self, update: Update) -> Rejection | None:
         entity = update.entity
@@ -320,17 +354,19 @@ def _check_match(entry: TableEntry, table: TableSignature) -> Rejection | None:
     if not 0 <= entry.priority <= MAX_SIZE * table.has_priorities:
         return _invalid(f"the table has no priority {shown(entry.priority)}")
     for match, key in zip(entry.match, table.keys, strict=True):
-        if fault := _fault_in(match, key):
+        if fault := fault_in_match(match, key):
             return _invalid(f"key {shown(key.name)}: {fault}")
     return None
 
 
-def _fault_in(match: Match, key: KeySignature) -> str | None:
+def fault_in_match(match: Match, key: KeySignature) -> str | None:
     ones = (1 << key.bits) - 1
     if isinstance(match, Range) != (key.kind == "range"):
         return f"it is matched as {key.kind}"
     if not isinstance(match, Masked):
         return None if 0 <= match.low <= match.high <= ones else f"that is no range of {key.bits} bits"
+    if match.value > ones:
+        return f"{shown(match.value)} does not fit in {key.bits} bits"
     if not 0 <= match.mask <= ones or match.value & ~match.mask:
         return f"the value has bits outside its mask, or the mask outside {key.bits} bits"
     ignored = ones ^ match.mask

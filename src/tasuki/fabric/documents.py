@@ -16,7 +16,7 @@ from tasuki.json_text import as_utf8, parse_json
 
 _DROP_PORT = 511
 _MOST = 1 << 31
-_PASSED_OVER = ("name", "program", "entries", "keep_entries", "p4info", "cookie")
+_PASSED_OVER = ("name", "program", "entries", "keep_entries", "added_params", "p4info", "cookie")
 
 _Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.:-]*\Z", max_length=100)]
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=_MOST)]

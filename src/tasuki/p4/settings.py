@@ -1,7 +1,7 @@
 """The parts of an entries file that shape the program itself, so that to change them is to change it."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
@@ -72,6 +72,20 @@ class Settings:
             {**self.value_sets, **later.value_sets},
             {**self.crcs, **later.crcs},
         )
+
+    def changed_since(self, file: "Settings") -> "Settings":
+        """Return what a controller has added to a file's settings, or set otherwise. It cannot set a CRC."""
+        return Settings(
+            rated_meters=self.rated_meters - file.rated_meters,
+            digests=self.digests - file.digests,
+            value_sets={n: each for n, each in self.value_sets.items() if each != file.value_sets.get(n, [])},
+        )
+
+    def kept_by_a_merge(self, last_file: "Settings", file: "Settings") -> "Settings":
+        """Return what a controller has changed, but for the value sets that the file has changed too."""
+        changed, old, new = self.changed_since(last_file), last_file.value_sets, file.value_sets
+        kept = {name: each for name, each in changed.value_sets.items() if old.get(name) == new.get(name)}
+        return replace(changed, value_sets=kept)
 
     def as_file(self) -> SettingsFile:
         """Return entries that have these settings, but for `rated_tables`, and that turn nothing on."""

@@ -5,7 +5,7 @@ Workers split, place and rehearse. The gate has the last word, on the state that
 
 import contextlib
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import TypeVar
 
@@ -30,7 +30,16 @@ from tasuki.rollout.making_room import PlannedMove, RoomMaker
 from tasuki.rollout.retries import CutShort, Races, Search, SearchLog
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Build, Deployment, Receipt, Release, State, Tenant, version_key
+from tasuki.rollout.state import (
+    Build,
+    Deployment,
+    EntriesChange,
+    Receipt,
+    Release,
+    State,
+    Tenant,
+    version_key,
+)
 from tasuki.rollout.walkthrough import Obstacle
 from tasuki.split import Limits
 
@@ -61,7 +70,7 @@ class Submission:
 
     `fresh_id` becomes the deployment's id if the name is new. `restores` is the number of the earlier version
     whose document this is, if that is what was asked for. `sent` is the digest of what the caller sent, if
-    the document was made from that. `kept_log` is that of a blob with the writes that it starts from.
+    the document was made from that.
     `as_submitted` is that of the document before settings were added to it, if any were.
 
     With its acknowledgement, one that `pauses` pauses the rollout. One that `clears_arrays` has new
@@ -79,13 +88,12 @@ class Submission:
     arrived_s: float | None = None
     message: str = ""
     sent: str = ""
-    kept_log: str = ""
-    discarded_writes: int = 0
+    entries: EntriesChange = field(default_factory=EntriesChange)
     as_submitted: str = ""
     pauses: bool = False
     clears_arrays: bool = False
-    last_ended_with: tuple[str, ...] = ()
-    """The catalog and the log of the version before it, if there is no record of what that started from."""
+    has_a_file: bool = True
+    """A controller's version that keeps the entries has none: its document says nothing of rows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -204,10 +212,7 @@ class Admission:
             newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
             return outcome
-        version = outcome.versions[version_key(edit.deployment, edit.version)]
-        receipt = Receipt(edit.request, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
-        target = outcome.target(outcome.deployments[edit.deployment])
-        return replace(receipt, warnings=target.warnings_on_acknowledgement)
+        return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
 
     def _note_cut_short(self, edit: intent.Edit, searches: SearchLog) -> None:
         situation, found = self._now(), (*searches.begun, *searches.inherited)
@@ -280,12 +285,10 @@ class Admission:
             arrived_s=submission.arrived_s,
             message=submission.message,
             sent=submission.sent,
-            kept_log=submission.kept_log,
-            discarded_writes=submission.discarded_writes,
+            entries=submission.entries,
             as_submitted=submission.as_submitted,
             pauses=submission.pauses,
             clears_arrays=submission.clears_arrays,
-            last_ended_with=submission.last_ended_with,
             read_s=self._now().now_s,
             rights=caller.rights,
         )

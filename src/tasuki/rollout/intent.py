@@ -1,7 +1,7 @@
 """Changes to what is wanted. Each gives a whole new state, or leaves the old one as it was."""
 
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
@@ -15,6 +15,7 @@ from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import (
     Build,
     Deployment,
+    EntriesChange,
     Maintenance,
     Receipt,
     Release,
@@ -52,17 +53,27 @@ class Edit:
     message: str = ""
     rights: Tenant | None = None
     sent: str = ""
-    kept_log: str = ""
-    discarded_writes: int = 0
+    entries: EntriesChange = field(default_factory=EntriesChange)
     as_submitted: str = ""
     pauses: bool = False
     clears_arrays: bool = False
-    last_ended_with: tuple[str, ...] = ()
 
     @property
     def request(self) -> str:
         """The digest by which a repeat is known."""
         return self.sent or self.document
+
+    def receipt(self, release: Release, serial: int) -> Receipt:
+        counts = self.entries.discarded_rows, self.entries.restored_rows
+        return Receipt(
+            self.request,
+            self.version,
+            release.chain.metadata_bytes,
+            serial,
+            self.restores,
+            *counts,
+            release.warnings_on_acknowledgement,
+        )
 
 
 def _forget_receipts(state: State) -> None:
@@ -86,14 +97,6 @@ def earlier_answer(
     if receipt and (receipt.document != document if document else receipt.restores != restores):
         raise InputError("This Idempotency-Key was already used, for a different request.")
     return receipt
-
-
-def note_discarded_writes(given: Situation, name: str, key: str, count: int) -> State:
-    """Correct a receipt's count, which is final only once its version is acknowledged."""
-    state = given.draft().state
-    if receipt := state.receipts.get(receipt_key(name, key)):
-        state.receipts[receipt_key(name, key)] = replace(receipt, discarded_writes=count)
-    return state
 
 
 def find(state: State, name: str) -> Deployment:
@@ -229,29 +232,21 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         read_s=edit.read_s,
         split_s=edit.split_s,
         message=edit.message,
-        started_from=(build.catalog, edit.kept_log) if edit.kept_log else (),
+        file=edit.entries.file or edit.as_submitted or edit.document,
+        set_aside=edit.entries.set_aside,
+        discarded_rows=edit.entries.discarded_rows,
         as_submitted=edit.as_submitted,
         counter_epoch=build.counter_epoch,
     )
-    if edit.last_ended_with and (last := state.versions.get(version_key(edit.deployment, edit.version - 1))):
-        state.versions[version_key(edit.deployment, last.number)] = replace(
-            last, started_from=edit.last_ended_with
-        )
     _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
-        receipt = Receipt(
-            edit.request,
-            edit.version,
-            metadata_bytes,
-            state.next_serial(),
-            edit.restores,
-            edit.discarded_writes,
-            warnings=state.target(state.deployments[edit.deployment]).warnings_on_acknowledgement,
-        )
+        receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
             _forget_receipts(state)
     message = f"Version {edit.version} of {edit.name} is acknowledged, and adds {metadata_bytes} bytes."
+    if edit.entries.discarded_rows:
+        message += f" It discards written rows: {edit.entries.discarded_rows:,}."
     situation.record(
         "acknowledged", message, deployment=edit.deployment, version=edit.version, author=edit.author
     )

@@ -38,8 +38,11 @@ class Version:
     """One acknowledged deployment. `document` is the digest of its request.
 
     The times are those at which its phases ended (see `phases.py`). `detoured` are the other deployments
-    whose traffic had to leave a switch for it. If it did not start from the entries in its document,
-    `started_from` has the digests of its catalog and of its log as that was then, for an undo to go back to.
+    whose traffic had to leave a switch for it.
+
+    `file` is the document whose entries the next edit's are compared with: its own, unless a controller made
+    it. `set_aside` names a blob with the writes that it did not keep as writes, for an undo to bring back.
+    One that `lacks_its_entries` kept some that are stored nowhere, and cannot be restored.
     If an earlier version's settings were added to the request, `as_submitted` names it without those.
     """
 
@@ -58,13 +61,30 @@ class Version:
     flipped_s: float | None = None
     detoured: frozenset[str] = frozenset()
     message: str = ""
-    started_from: tuple[str, ...] = ()
+    file: str = ""
+    set_aside: str = ""
+    discarded_rows: int = 0
+    lacks_its_entries: bool = False
     as_submitted: str = ""
     counter_epoch: int = 0
 
     @property
     def submitted(self) -> str:
         return self.as_submitted or self.document
+
+    @property
+    def blobs(self) -> set[str]:
+        return {self.document, self.submitted, self.file, self.set_aside} - {""}
+
+
+@dataclass(frozen=True, slots=True)
+class EntriesChange:
+    """What a new version does to the present entries. `file` and `set_aside` are as in a `Version`."""
+
+    file: str = ""
+    set_aside: str = ""
+    discarded_rows: int = 0
+    restored_rows: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,7 +99,8 @@ class Receipt:
     metadata_bytes: int
     serial: int
     restores: int | None = None
-    discarded_writes: int = 0
+    discarded_rows: int = 0
+    restored_rows: int = 0
     warnings: tuple[Reason, ...] = ()
 
 

@@ -9,39 +9,21 @@ from dataclasses import dataclass, field
 from msgspec import structs
 
 from tasuki.digests import digest
-from tasuki.entries import (
-    CarryOver,
-    Catalog,
-    Change,
-    CheckedUpdate,
-    Contents,
-    Kind,
-    Rejection,
-    Schema,
-    Space,
-    View,
-    carry_over,
-    fill_what_is_new,
-    misfits,
-)
-from tasuki.entries.items import Step, decode_changes, encode, has_idle_timeout
+from tasuki.entries import Catalog, Change, CheckedUpdate, Contents, Kind, Rejection, Schema, Space, View
+from tasuki.entries.items import ORDER_BITS, Step, decode_changes, encode, has_idle_timeout
+from tasuki.entries.merging import Edit, Merged, merge
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
-from tasuki.forwarding.packets import REVISIONS
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
-from tasuki.writes.log import Head, Receipt, Snapshot, Stored
+from tasuki.writes.log import Head, Receipt, Stored
 from tasuki.writes.versions import JointTransaction, TwoBanks, Version
 
 KEPT_RECEIPTS = 256
 """Beyond those whose writes are not yet compacted."""
 _KEEP_PROGRESS_S = 60.0
-MOST_MISFITS_NAMED = 10
 _CHANGES_IN_A_STEP = 2000
-_COUNTED_LINEAGES = 4
-_ORDER_BITS = 24
-"""A new row's order is its revision and then its place in the write, so it is after all of the base's."""
 
 StoreChanges = dict[str, bytes | None]
 
@@ -97,12 +79,12 @@ class Written:
 class Kept:
     """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from.
 
-    With no catalog, the base is the entries in the version's own request. `clones` names the tables of
-    sessions that its split may not leave out, since the log has sessions or could get some.
+    `clones` names the tables of sessions that its split may not leave out, since the log has sessions or
+    could get some.
     """
 
     lineage: int
-    catalog: bytes | None
+    catalog: bytes
     clones: frozenset[str] = frozenset()
     follows_the_latest: bool = False
     """It is no undo, and goes on from the latest version even if a pause holds that back."""
@@ -145,7 +127,6 @@ class DeploymentWrites:
         """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
         self.election_ids = stored.head.election_ids
         self.listeners = frozenset(stored.head.listeners)
-        self.has_mended_keys = stored.head.has_mended_keys or not stored.head.revision
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
         """Those of `releases`, the latest first, once they are open."""
@@ -182,15 +163,11 @@ class DeploymentWrites:
         coming = {self._coming[0]} if self._coming else set()
         for lineage in (self.logs.keys() | self._opened.keys()) - lineages - coming:
             self._drop(lineage)
-        if not coming:  # An earlier leader may have begun an undo that was never acknowledged.
-            self.writes.pop(deployment.version + 1, None)
-        for origin in set(map(log.origin_of, lineages)) - self.writes.keys():
-            self.writes[origin] = 0
+        for origin in self.writes.keys() - set(map(log.origin_of, lineages)):
+            del self.writes[origin]
         if (origin := log.origin_of(releases[-1].build.lineage) if releases else 0) != self._latest_origin:
             self._latest_origin = origin
             self._written_at.clear()
-            for forgotten in sorted(self.writes)[:-_COUNTED_LINEAGES]:
-                del self.writes[forgotten]
         for name in self.catalogs.keys() - {release.build.catalog for release in self.releases}:
             del self.catalogs[name]
 
@@ -201,9 +178,6 @@ class DeploymentWrites:
             self._to_store[log.record_key(self.id, lineage, record.revision)] = None
         self._opened.pop(lineage, None)
         self._decided.pop(lineage, None)
-
-    def has_receipt(self, repeatable: Repeatable) -> bool:
-        return repeatable.key in self._receipts
 
     def receipt_keys(self) -> set[str]:
         return {log.receipt_key(self.id, key) for key in self._receipts}
@@ -337,17 +311,33 @@ class DeploymentWrites:
         self, build: Build, encoded: bytes, present: list[tuple[Build, Schema, Contents]]
     ) -> Generator[None, None, list[TwoBanks]]:
         catalog, found = Catalog.decode(encoded), []
-        contents = yield from self._replay(build.lineage, catalog)
+        merged = self._opened.get(build.lineage) if self._coming else None
+        contents = merged.contents if merged else (yield from self._replay(build.lineage, catalog))
         for other in present:
             found += _shared_tables((build, catalog.schema, contents), other)
         return found
 
     # Keeping entries through an edit
 
-    def misfits(self, schema: Schema) -> Generator[None, None, list[str]]:
-        """Name some of the present entries that a version with this schema could not keep."""
-        opened = self._opened[self.latest.build.lineage]
-        return misfits(opened.contents, opened.catalog.schema, schema, most=MOST_MISFITS_NAMED)
+    @property
+    def has_only_its_file(self) -> bool:
+        """Whether the latest version's entries are its own file's, and have never been written to."""
+        lineage = self.latest.build.lineage
+        is_unwritten = self.logs[lineage].is_empty and not self._log_of(lineage)
+        return lineage == self.latest.version and is_unwritten
+
+    @property
+    def written_spaces(self) -> set[Space]:
+        """Those that the latest version's log has changed."""
+        return {space for record in self._log_of(self.latest.build.lineage) for space in record.changes}
+
+    @property
+    def latest_catalog(self) -> Catalog:
+        return self._opened[self.latest.build.lineage].catalog
+
+    def merge(self, edit: Edit) -> Generator[None, None, Merged]:
+        """Work out what a coming version starts from. Nothing changes."""
+        return merge(self.latest_catalog, self._opened[self.latest.build.lineage].contents, edit)
 
     @property
     def has_sessions(self) -> bool:
@@ -355,48 +345,33 @@ class DeploymentWrites:
         opened = self._opened[self.latest.build.lineage]
         return any(opened.contents.spaces[space] for space in opened.catalog.schema.session_spaces)
 
-    def carry_over(self, schema: Schema) -> Generator[None, None, Kept]:
-        """Work out what a version with no `misfits` starts from. Nothing changes."""
-        lineage = self.latest.build.lineage
-        carried = yield from carry_over(self._opened[lineage].catalog, self._opened[lineage].contents, schema)
-        return Kept(lineage, carried.catalog.encode())
-
-    def keep_for(self, schema: Schema, restored: View | None = None) -> Generator[None, None, Kept]:
-        """Give the present entries to a coming version with no `misfits`, and every write from now on too.
+    def begin_admission(self, merged: Merged) -> Generator[None, None, int]:
+        """Return a lineage with the merged entries, which gets every write from now on too.
 
         All that is decided must be durable. A write must fit that version as well, until `end_admission`.
-        For an undo, `restored` has the entries that fill the tables which are new.
         """
-        lineage = self.latest.build.lineage
-        old, contents, records = (
-            self._opened[lineage].catalog,
-            self._opened[lineage].contents,
-            self._log_of(lineage),
-        )
-        past = set(self.logs[lineage].last_changed).union(old.schema.tables)
-        for release in self.releases:
-            if release.build.lineage == lineage and release.build.catalog in self.catalogs:
-                past.update(self.catalogs[release.build.catalog].schema.tables)
-        carried = yield from carry_over(old, contents, schema)
-        if restored:
-            fill_what_is_new(carried, contents, schema, restored)
-        if carried.needs_a_branch(past):
-            lineage = self._branch(lineage, schema, _still_true(records, carried))
-            self._opened[lineage] = _Opened(carried.catalog, Contents())
-            self._rewrite(lineage, carried.rewritten)
+        lineage, schema, written = self.latest.build.lineage, merged.catalog.schema, self.written_spaces
+        names = {each.build.catalog for each in self.releases if each.build.lineage == lineage}
+        sharing = [
+            self.latest_catalog.schema,
+            *(self.catalogs[n].schema for n in names & self.catalogs.keys()),
+        ]
+
+        def has_a_past(space: Space) -> bool:
+            """The log has changed it, or could under a version for which its items mean something else."""
+            holders = [other for other in sharing if other.can_hold(space)]
+            return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
+
+        if merged.rewritten or any(map(has_a_past, merged.cut_off)):
+            lineage = self._branch(lineage, schema, _without(self._log_of(lineage), merged.cut_off))
+            self._opened[lineage] = _Opened(merged.catalog, Contents())
+            if merged.rewritten:
+                self._note(log.revision_after(self.revision), {lineage: merged.rewritten})
             self._opened[lineage] = _Opened(
-                carried.catalog, (yield from self._replay(lineage, carried.catalog))
+                merged.catalog, (yield from self._replay(lineage, merged.catalog))
             )
         self._coming = lineage, schema
-        return Kept(lineage, carried.catalog.encode())
-
-    def restore_for(self, version: int, schema: Schema, then: Snapshot) -> int:
-        """Return a lineage for a coming version, with the log that an earlier version started from.
-
-        The writes in that count as made to it, since its entries are not those of its document.
-        """
-        self.writes[version] = then.writes
-        return self._branch(version, schema, then.records)
+        return lineage
 
     def refuse_sessions(self) -> None:
         """Note that the coming version may leave its clones out, and so could not keep a session."""
@@ -410,12 +385,6 @@ class DeploymentWrites:
             self._coming_builds, self._two_banks = [], None
         if coming and coming[0] not in self._lineages_in_use:
             self._drop(coming[0])
-            if log.origin_of(coming[0]) > self._latest_origin:
-                self.writes.pop(log.origin_of(coming[0]), None)
-
-    def snapshot(self, lineage: int) -> bytes:
-        """Encode a lineage's whole log, for `restore_for`."""
-        return encode(Snapshot(self._log_of(lineage), self.writes[log.origin_of(lineage)]))
 
     def _log_of(self, lineage: int) -> list[Record]:
         return [record for record in self._all_records(lineage) if record.changes]
@@ -431,51 +400,34 @@ class DeploymentWrites:
             self._to_store[log.record_key(self.id, branch, record.revision)] = encode(record)
         return branch
 
-    def _rewrite(self, lineage: int, spaces: Mapping[Space, Mapping[bytes, bytes]]) -> None:
-        changes = {}
-        for space, held in spaces.items():
-            if held:
-                changes[space] = [Change(key, value) for key, value in held.items()]
-        if changes:
-            self._note(self._next_revision(), {lineage: changes})
-
     @property
     def has_writes(self) -> bool:
         return bool(self.releases) and not all(each.is_empty for each in self.logs.values())
 
-    def written_rows(self) -> dict[str, int]:
-        """Count each table's rows that differ from its base, in whichever lineage has most."""
-        counts: dict[str, int] = {}
-        for lineage, opened in self._opened.items():
-            for table in self.logs[lineage].last_changed:
-                space = Space(Kind.ROW, table)
-                held, base = opened.contents.spaces[space], opened.catalog.base.get(space, {})
-                unchanged = sum(held.get(key) == value for key, value in base.items())
-                counts[table] = max(counts.get(table, 0), len(held) - unchanged)
-        return counts
-
-    def writes_before(self, version: int) -> int:
-        """Count the writes to the last lineage that began before a version, made while it was the latest."""
-        earlier = [lineage for lineage in self.writes if lineage < version]
-        return self.writes[max(earlier)] if earlier else 0
+    @property
+    def write_count(self) -> int:
+        """How many writes there have been since a version last started from its file alone."""
+        return self.writes.get(self._latest_origin, 0)
 
     # Deciding
 
     def decide(self, write: Write) -> Generator[None, None, Written]:
         """Apply a write to the entries in memory. It may be answered once its revision is saved and live."""
-        if write.repeatable and (earlier := self.earlier_answer(write.repeatable, write.updates)):
-            return earlier
+        if write.repeatable:
+            self.require_unused(write.repeatable)
+            if earlier := self.earlier_answer(write.repeatable):
+                return earlier
         if self.feeding.is_ahead:
             raise UnavailableError("A switch has seen later writes than the store holds. Nothing may change.")
         latest, transaction = self.latest, self._transaction()
-        revision = self._next_revision()
+        revision = log.revision_after(self.revision)
         rejections: dict[int, Rejection] = {}
         try:
             for index, update in enumerate(write.updates):
                 if isinstance(update, Rejection):
                     rejection: Rejection | None = update
                 else:
-                    rejection = yield from transaction.apply(update, revision << _ORDER_BITS | index)
+                    rejection = yield from transaction.apply(update, revision << ORDER_BITS | index)
                 if rejection:
                     rejections[write.places[index] if write.places else index] = rejection
                     if write.atomic:
@@ -501,18 +453,17 @@ class DeploymentWrites:
                 )
         return Written(latest.version, self.revision, rejections, write.progress)
 
-    def earlier_answer(
-        self, repeatable: Repeatable, updates: Sequence[CheckedUpdate | Rejection] | None = None
-    ) -> Written | None:
-        """Find what a request was answered before. With its `updates`, raise if its key was another's.
-
-        Those are needed to tell, since a receipt that Tasuki 0.3.0 stored has their digest instead.
-        """
+    def require_unused(self, repeatable: Repeatable) -> None:
+        """Raise if a request's key is another's."""
         receipt = self._receipts.get(repeatable.key)
-        if receipt is None or (receipt.request != repeatable.request and updates is None):
-            return None
-        if receipt.request not in (repeatable.request, updates and digest(encode(updates))):
+        if receipt and receipt.request != repeatable.request:
             raise InputError("This Idempotency-Key was already used, for a different request.")
+
+    def earlier_answer(self, repeatable: Repeatable) -> Written | None:
+        """Find what a request was answered before."""
+        receipt = self._receipts.get(repeatable.key)
+        if receipt is None or receipt.request != repeatable.request:
+            return None
         return Written(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
 
     def note_progress(
@@ -547,10 +498,6 @@ class DeploymentWrites:
         self.listeners = roles
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
 
-    def note_mended_keys(self) -> None:
-        self.has_mended_keys = True
-        self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
-
     def _keep_receipt(self, key: str, receipt: Receipt) -> None:
         self._receipts[key] = receipt
         self.cut_short.discard(key)
@@ -562,14 +509,12 @@ class DeploymentWrites:
         self.forgotten_s = math.inf
         self._to_store[log.receipt_key(self.id, key)] = None
 
-    def _next_revision(self) -> int:
-        return self.revision + (1 if (self.revision + 1) % REVISIONS else 2)  # To a packet, that is none.
-
     def _transaction(self) -> JointTransaction:
         latest, *others = self._versions
         if self._coming and (opened := self._opened.get(self._coming[0])):
             lineage, schema = self._coming
-            others.append(Version("the version that is being admitted", schema, lineage, opened.contents))
+            label = "the version that is being admitted"
+            others.append(Version(label, schema, lineage, opened.contents, is_older=False))
         return JointTransaction(latest, others, self._two_banks or ())
 
     def _note(self, revision: int, changes: Mapping[int, Mapping[Space, list[Change]]]) -> None:
@@ -608,7 +553,6 @@ class DeploymentWrites:
                 self._branches,
                 self.election_ids,
                 self.forgotten_s,
-                self.has_mended_keys,
                 tuple(sorted(self.listeners)),
             )
             changes[log.head_key(self.id)] = encode(head)
@@ -650,11 +594,11 @@ def _shared_tables(
     return [TwoBanks(space, schema.capacity(space), contents, other_contents) for space in spaces]
 
 
-def _still_true(records: list[Record], carried: CarryOver) -> list[Record]:
-    """Return a log without its changes to the spaces that a version is cut off from."""
+def _without(records: list[Record], spaces: set[Space]) -> list[Record]:
+    """Return a log without its changes to some spaces."""
     kept = []
     for record in records:
-        changes = {space: each for space, each in record.changes.items() if space not in carried.cut_off}
+        changes = {space: each for space, each in record.changes.items() if space not in spaces}
         if changes:
             kept.append(Record(record.revision, changes))
     return kept

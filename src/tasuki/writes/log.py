@@ -1,10 +1,10 @@
 """The writes to one lineage of entries, in order, and how they are stored and compacted.
 
-A *lineage* begins with a version that brings its own entries, and goes on through those that keep them. Its
-present entries are that version's, with the log applied. The log is also what a new host catches up from.
+A *lineage* begins with a version that starts from its file alone, and goes on through those that keep the
+writes. Its present entries are a base, with the log applied. The log is also what a new host catches up from.
 
-A lineage has the number of the version that began it. A version that keeps the entries but cannot share the
-log (see `entries/keeping.py`) gets a *branch*, which is a lineage with a number that was never used before.
+A lineage has the number of the version that began it. A version that keeps the writes but cannot share the
+log (see `entries/merging.py`) gets a *branch*, which is a lineage with a number that was never used before.
 """
 
 import zlib
@@ -19,6 +19,7 @@ import msgspec
 from tasuki.entries import Change, Changes, Code, Kind, Rejection, Space
 from tasuki.entries.items import decode_changes, encode
 from tasuki.forwarding.feeds import Record
+from tasuki.forwarding.packets import REVISIONS
 
 RECORD_OVERHEAD_BYTES = 128
 """About what a record's key and framing take, in the store and in memory."""
@@ -40,19 +41,12 @@ def origin_of(lineage: int) -> int:
     return lineage % (1 << _VERSION_BITS)
 
 
+def revision_after(revision: int) -> int:
+    return revision + (1 if (revision + 1) % REVISIONS else 2)  # To a packet, a multiple is no revision.
+
+
 def record_of(revision: int, changes: Changes) -> Record:
     return Record(revision, {space: encode(each) for space, each in changes.items() if each})
-
-
-class Snapshot(msgspec.Struct, frozen=True, array_like=True):
-    """A lineage's whole log at some moment, and how many writes had been made to it by then."""
-
-    records: list[Record]
-    writes: int
-
-    @classmethod
-    def decode(cls, blob: bytes) -> "Snapshot":
-        return msgspec.msgpack.decode(blob, type=cls)
 
 
 def tables_in(record: Record) -> set[str]:
@@ -155,7 +149,7 @@ class Head(msgspec.Struct, frozen=True):
 
     `writes` counts those made to the latest version, by the origin of its lineage. `election_ids` has the
     highest of each role, in decimal, for as long as controllers are connected. `forgotten_s` is when a
-    receipt was last forgotten. Without `has_mended_keys`, its rows may have bits that their keys' masks hide.
+    receipt was last forgotten.
     """
 
     revision: int = 0
@@ -164,7 +158,6 @@ class Head(msgspec.Struct, frozen=True):
     branches: int = 0
     election_ids: Mapping[str, str] = {}
     forgotten_s: float = 0.0
-    has_mended_keys: bool = False
     listeners: tuple[str, ...] = ()
     """The roles for which the nodes keep packet-ins and digests."""
 

@@ -1,7 +1,10 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
+import contextlib
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+
+from msgspec import structs
 
 from tasuki.entries import (
     MOST_UPDATES,
@@ -14,11 +17,13 @@ from tasuki.entries import (
     Schema,
     Space,
     Transaction,
+    Verb,
 )
 from tasuki.entries.contents import MOST_BYTES
+from tasuki.entries.following import CannotFollowError, Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in
-from tasuki.p4 import RATES_PREFIX
+from tasuki.entries.rows import rates_table
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
@@ -45,6 +50,8 @@ class Version:
     schema: Schema
     lineage: int
     contents: Contents
+    is_older: bool = True
+    """An older version does without an argument that it has no parameter for. A coming one would lose it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -74,7 +81,8 @@ class JointTransaction:
 
     So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
     Each lineage keeps its own rows: they follow its own members and groups, keep one that is deleted, and do
-    not share a cell of a direct meter.
+    not share a cell of a direct meter. A lineage's items are in the shape of its newest version, and the
+    update is converted to that.
 
     `size_bytes` is what its changes take in the log and on a switch, and `unlogged_bytes` the part of that
     which the log does not show: lists of calls, and the padding of rows.
@@ -86,6 +94,17 @@ class JointTransaction:
         self._own = Transaction(latest.contents)
         self._transactions = {version.lineage: Transaction(version.contents) for version in others}
         self._transactions[latest.lineage] = self._own
+        self._newest: dict[int, Version] = {}
+        for version in others:
+            if version.lineage != latest.lineage:
+                self._newest.setdefault(version.lineage, version)
+        self._followers = {
+            version: (
+                Follower(latest.schema, version.schema, drops_arguments=version.is_older),
+                Follower(version.schema, latest.schema),
+            )
+            for version in self._newest.values()
+        }
         self._differs: dict[tuple[Version, Space], bool] = {}
         self._step = Step(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
@@ -98,7 +117,8 @@ class JointTransaction:
         own, sizes_before = self._own, (self.size_bytes, self.unlogged_bytes)
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
         done = len(own.steps)
-        rows_before = {b: b.rows_for(update.key) for b in self._sizes_before if b.space == update.space}
+        keys = {b: self._key_in_banks(b, update) for b in self._sizes_before if b.space == update.space}
+        rows_before = {banks: banks.rows_for(key) for banks, key in keys.items()}
         rejection = own.apply(update, self._latest.schema, order)
         if rejection is None and update.space in SESSION_SPACES:
             self._log_in_both_pipelines(update)
@@ -107,7 +127,7 @@ class JointTransaction:
             yield
         while rejection is None:
             steps, done = own.steps[done:], len(own.steps)
-            rejection = self._require_fit(steps) or self._weigh(steps)
+            rejection = self._require_fit(steps, self._latest) or self._weigh(steps)
             if rejection or not own.stale:
                 break
             if self._step.is_full_after(*own.steps[-1][2:]):
@@ -119,7 +139,7 @@ class JointTransaction:
         if self._others and not rejection:
             rejection = yield from self._refresh_others()
         if rows_before and not rejection:
-            rejection = _take_room(rows_before, update.key)
+            rejection = _take_room(rows_before, keys)
         for transaction, mark in zip(self._transactions.values(), marks, strict=True):
             if rejection:
                 yield from transaction.roll_back(mark)
@@ -179,18 +199,6 @@ class JointTransaction:
             if space not in self._latest.schema.session_spaces:
                 self._own.put(space, update.key, value)
 
-    def _with_own_rates(self, update: CheckedUpdate) -> dict[Transaction, Schema]:
-        """Find the other lineages in which a row has the same direct meter. Each gives it a free cell."""
-        found: dict[Transaction, Schema] = {}
-        latest, name = self._latest.schema, update.space.name
-        rates = latest.tables[name].rates_table if update.space.kind is Kind.ROW else None
-        for version in self._others if rates else ():
-            schema = version.schema
-            has_them = name in schema.tables and schema.tables[name].rates_table == rates
-            if has_them and version.lineage != self._latest.lineage and schema.has_the_rows_of(latest, name):
-                found.setdefault(self._transactions[version.lineage], schema)
-        return found
-
     def _refresh_others(self) -> Generator[None, None, Rejection | None]:
         for transaction in self._transactions.values():
             while transaction.stale:
@@ -203,95 +211,104 @@ class JointTransaction:
                     yield
         return None
 
-    def _copy(
-        self, transaction: Transaction, space: Space, key: bytes, value: bytes | None
-    ) -> Rejection | None:
-        """Give another lineage an item, and any member or group that it names and that lineage lacks."""
-        contents = transaction.contents
-        if value is None:
-            if not contents.is_in_use(space, key):
-                transaction.put(space, key, None)
-            return None
-        for source in sources_in(body_in(value)):
-            if contents.get(source.space, source.key) is None:
-                lacking = self._own.contents.get(source.space, source.key)
-                if rejection := self._copy(transaction, source.space, source.key, lacking):
-                    return rejection
-                if rejection := self._require_fit([(source.space, source.key, None, lacking)]):
-                    return rejection
-        return transaction.set(space, key, order_in(contents.get(space, key) or value), body_in(value))
-
-    def _repeat(self, steps: Iterable[_Step], update: CheckedUpdate, order: int) -> Rejection | None:
-        """Do an update's own steps to the other lineages. What follows from them is each one's own matter."""
-        if not self._others:
-            return None
-        own_rates = self._with_own_rates(update)
-        for transaction, schema in own_rates.items():
-            has_the_row = not update.sets_only_rates or transaction.contents.get(update.space, update.key)
-            if has_the_row and (rejection := transaction.apply_rates(update, schema, order)):
-                return rejection
-        for space, key, _, value in steps:
-            have_done_it = own_rates if space != update.space else {}
-            passed_over = self._with_other_rows(space) if value is None else {}
-            if (version := passed_over.get(self._latest.lineage)) is not None:
-                why = f"it does not fit {version.label}: the table has other keys, or const entries"
-                return Rejection(Code.FAILED_PRECONDITION, why)
-            for lineage, transaction in self._transactions.items():
-                is_done = transaction is self._own or transaction in have_done_it or lineage in passed_over
-                if not is_done and (rejection := self._copy(transaction, space, key, value)):
-                    return rejection
-        return None
-
-    def _require_fit(self, steps: Iterable[_Step]) -> Rejection | None:
-        """Reject the latest lineage's steps if another version has such an item, and could not hold it."""
-        for space, key, _, value in steps if self._others else ():
-            for version in self._others:
-                if (
-                    value
-                    and not self._has_cells_of_its_own(version, space)
-                    and version.contents.get(space, key)
-                    and (rejection := self._why_unfit(version, space, key, value))
-                ):
-                    return rejection
-        return None
-
-    def _has_cells_of_its_own(self, version: Version, space: Space) -> bool:
-        """Say whether a space has a direct meter's rates, which another lineage has put in other cells."""
-        if version.lineage == self._latest.lineage or not space.name.startswith(RATES_PREFIX):
-            return False
-        schemas = version.schema, self._latest.schema
-        return all(any(t.rates_table == space.name for t in each.tables.values()) for each in schemas)
-
-    def _with_other_rows(self, space: Space) -> dict[int, Version]:
-        """Find, by lineage, the versions in which a row's key would name some other row, or a const one."""
-        found = {}
-        for version in self._others if space.kind is Kind.ROW and space not in SESSION_SPACES else ():
-            schema = version.schema
-            if space.name in schema.tables and not schema.has_the_rows_of(self._latest.schema, space.name):
-                found[version.lineage] = version
+    def _key_in(self, version: Version, space: Space, key: bytes) -> bytes:
+        """Return the key that names the same item in another lineage, and there names no other."""
+        there, back = self._followers[version]
+        found = there.key(space, key, version.contents.spaces[space])
+        if any(each != key and self._own.contents.get(space, each) for each in back.spellings(space, found)):
+            raise CannotFollowError("the table's keys cannot tell it from another row")
         return found
 
-    def _why_unfit(self, version: Version, space: Space, key: bytes, value: bytes) -> Rejection | None:
-        origin, schema = self._latest.schema, version.schema
+    def _key_in_banks(self, banks: TwoBanks, update: CheckedUpdate) -> bytes:
+        for version in self._newest.values():
+            if version.contents is banks.one:
+                with contextlib.suppress(CannotFollowError):
+                    return self._key_in(version, update.space, update.key)
+        return update.key
+
+    def _repeat(self, steps: Sequence[_Step], update: CheckedUpdate, order: int) -> Rejection | None:
+        """Do an update's own steps to the other lineages. What follows from them is each one's own matter."""
+        for version in self._newest.values():
+            rates = rates_table(version.schema, update.space)
+            has_own_rates = rates is not None and rates_table(self._latest.schema, update.space) is not None
+            try:
+                for space, key, _, value in steps:
+                    is_its_own = has_own_rates and space != update.space
+                    if not is_its_own and (rejection := self._copy(version, space, key, value)):
+                        return rejection
+            except CannotFollowError as error:
+                return _does_not_fit(version, str(error))
+            if has_own_rates and (rejection := self._repeat_rates(version, update, order)):
+                return rejection
+        return None
+
+    def _repeat_rates(self, version: Version, update: CheckedUpdate, order: int) -> Rejection | None:
+        """Give a row its rates in another lineage, which has its own cells for them."""
+        try:
+            key = self._key_in(version, update.space, update.key)
+        except CannotFollowError:
+            return None
+        has_the_row = version.contents.get(update.space, key) is not None
+        if has_the_row != (update.verb is Verb.DELETE):
+            transaction = self._transactions[version.lineage]
+            return transaction.apply_rates(structs.replace(update, key=key), version.schema, order)
+        return None
+
+    def _copy(self, version: Version, space: Space, key: bytes, value: bytes | None) -> Rejection | None:
+        """Give another lineage an item, and any member or group that it names and that lineage lacks."""
+        transaction, contents = self._transactions[version.lineage], version.contents
+        if value is None:
+            with contextlib.suppress(CannotFollowError):  # Then that lineage has no such item.
+                key = self._key_in(version, space, key)
+                if version.schema.is_writable(space) and not contents.is_in_use(space, key):
+                    transaction.put(space, key, None)
+            return None
+        if space in SESSION_SPACES and not version.schema.session_spaces:
+            raise CannotFollowError("it has no clones")
+        key = self._key_in(version, space, key)
+        body = self._followers[version][0].body(space, key, body_in(value))
+        for source in sources_in(body):
+            if contents.get(source.space, source.key) is None:
+                lacking = self._own.contents.get(source.space, source.key)
+                if rejection := self._copy(version, source.space, source.key, lacking):
+                    return rejection
+        rejection = transaction.set(space, key, order_in(contents.get(space, key) or value), body)
+        return rejection or self._require_fit([(space, key, None, contents.get(space, key))], version)
+
+    def _require_fit(self, steps: Iterable[_Step], newest: Version) -> Rejection | None:
+        """Reject a lineage's steps if one of the versions that share it could not hold their items."""
+        for space, key, _, value in steps if self._others else ():
+            for version in self._others:
+                must_hold_it = value is not None and version.lineage == newest.lineage
+                if must_hold_it and (rejection := self._why_unfit(version, newest, space, key, value or b"")):
+                    return rejection
+        return None
+
+    def _why_unfit(
+        self, version: Version, newest: Version, space: Space, key: bytes, value: bytes
+    ) -> Rejection | None:
+        origin, schema = newest.schema, version.schema
         if space in SESSION_SPACES:
             if not schema.session_spaces:
-                return Rejection(
-                    Code.FAILED_PRECONDITION, f"it does not fit {version.label}: it has no clones"
-                )
+                return _does_not_fit(version, "it has no clones")
             if space not in origin.session_spaces or space not in schema.session_spaces:
                 return None
         if (version, space) not in self._differs:
             self._differs[version, space] = not schema.allows_all_of(origin, space)
         if self._differs[version, space] and (why := schema.why_unfit(origin, space, key, body_in(value))):
-            return Rejection(Code.FAILED_PRECONDITION, f"it does not fit {version.label}: {why}")
+            return _does_not_fit(version, why)
         if len(version.contents.spaces[space]) > schema.capacity(space):
             return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full in {version.label}")
         return None
 
 
-def _take_room(rows_before: Mapping[TwoBanks, int], key: bytes) -> Rejection | None:
+def _does_not_fit(version: Version, why: str) -> Rejection:
+    return Rejection(Code.FAILED_PRECONDITION, f"it does not fit {version.label}: {why}")
+
+
+def _take_room(rows_before: Mapping[TwoBanks, int], keys: Mapping[TwoBanks, bytes]) -> Rejection | None:
     """Count what an update has added to the tables that hold two banks, unless one has no room for it."""
-    growth = {banks: banks.rows_for(key) - before for banks, before in rows_before.items()}
+    growth = {banks: banks.rows_for(keys[banks]) - before for banks, before in rows_before.items()}
     for banks, more in growth.items():
         if more > 0 and banks.size + more > banks.capacity:
             why = f"{banks.space} is full while it holds the rows of two versions, until the rollout ends"

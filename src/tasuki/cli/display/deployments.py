@@ -200,11 +200,9 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
     yield plain(f"{shown.name} would go to version {shown.base_version + 1}.", "bold")
     if shown.base_version:
         yield from differences(changes)
-    if shown.discarded_writes:
-        discarded = counted(shown.discarded_writes, "write")
-        yield indented(
-            plain(f"Its entries would replace {discarded}. `keep_entries: true` keeps those.", "yellow")
-        )
+    if shown.discarded_rows:
+        discarded = counted(shown.discarded_rows, "written row")
+        yield indented(plain(f"It would discard {discarded}, which an undo would bring back.", "yellow"))
     waves = f", after {counted(shown.waves, 'wave')} of reprogramming" if shown.waves else ""
     yield indented(
         facts(
@@ -253,7 +251,9 @@ def versions(found: Sequence[api.Version]) -> Lines:
                 v.author,
                 v.metadata_bytes,
                 f"{v.live_s - (v.arrived_s or v.acknowledged_s):.2f} s" if v.live_s else None,
-                v.message,
+                f"{v.message} Discarded {counted(v.discarded_rows, 'written row')}.".strip()
+                if v.discarded_rows
+                else v.message,
             )
             for v in found
         ),

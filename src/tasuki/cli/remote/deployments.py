@@ -121,12 +121,13 @@ def submit(
     if wait_s is not None:
         session.wait_until_live(name, acknowledged.version, wait_s)
         words += " and live"
-    answer = {"name": name, **dict(acknowledged), "live": wait_s is not None}
+    answer = {"name": name, **acknowledged.model_dump(), "live": wait_s is not None}
     words += f". It adds {acknowledged.metadata_bytes} bytes to a packet."
-    if acknowledged.discarded_writes:
-        words += (
-            f" Its entries replace the earlier ones, and {counted(acknowledged.discarded_writes, 'write')}."
-        )
+    if acknowledged.restored_rows:
+        words += f" It brings back {counted(acknowledged.restored_rows, 'row')}."
+    if acknowledged.discarded_rows:
+        discarded = counted(acknowledged.discarded_rows, "written row")
+        words += f" It discards {discarded}, which `tasuki rollout undo` brings back."
     session.say(answer, " ".join([words, *(warning.message for warning in acknowledged.warnings)]))
     return True
 
@@ -144,13 +145,15 @@ def plan(
       tasuki plan firewall.yaml
     """
     from tasuki.cli import display
-    from tasuki.client.changes import changes_from_live
+    from tasuki.client.changes import changes_from_live, discards
     from tasuki.client.files import read_deployment
 
     with session.progress("Splitting and placing"):
         name, body = read_deployment(file, name=name)
         planned = session.client.plan(name, body)
-        changes = [] if planned.reasons else changes_from_live(session.client, name, body)
+        changes = (
+            [] if planned.reasons else [*changes_from_live(session.client, name, body), *discards(planned)]
+        )
     session.show({**planned.model_dump(), "changes": changes}, lambda _: display.plan(planned, changes))
     if planned.reasons:
         raise typer.Exit(ExitCode.REFUSED)

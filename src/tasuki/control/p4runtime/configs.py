@@ -117,6 +117,7 @@ async def _submit(
         sent=repeatable.request if repeatable else None,
         pauses=request.action == _Set.VERIFY_AND_SAVE,
         clears_arrays=request.action != _Set.RECONCILE_AND_COMMIT,
+        has_a_file=request.action != _Set.RECONCILE_AND_COMMIT,
     )
 
 
@@ -147,6 +148,7 @@ async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeat
                 message=_SETTINGS_MESSAGE,
                 of=before.id,
                 sent=sent,
+                has_a_file=False,
             )
         version = switch.deployment.version
         while leader.entries.oldest_version(before.id) < version:

@@ -178,6 +178,7 @@ def _version(version: Version) -> api.Version:
         author=version.author,
         message=version.message,
         digest=version.submitted,
+        discarded_rows=version.discarded_rows,
         metadata_bytes=version.metadata_bytes,
         arrived_s=version.arrived_s,
         acknowledged_s=version.acknowledged_s,

@@ -48,7 +48,7 @@ async def list_versions(name: str, context: Context) -> list[api.Version]:
     """The versions that can be restored, oldest first."""
     deployment = context.find(name)
     *earlier, latest = views.versions(context.state, deployment)
-    writes = context.leader.entries.writes_before(deployment.id, deployment.version + 1)
+    writes = context.leader.entries.write_count(deployment.id)
     return [*earlier, latest.model_copy(update={"writes": writes})]
 
 
@@ -58,7 +58,10 @@ async def get_version(
     number: int,
     context: Context,
     with_kept_settings: Annotated[
-        bool, Query(description="Add the settings that `keep_entries` took from the version before.")
+        bool, Query(description="Add the settings that it kept of the version before.")
+    ] = False,
+    file: Annotated[
+        bool, Query(description="For a version that a controller made, give the last file that was applied.")
     ] = False,
 ) -> Response:
     """A version's document, exactly as it was submitted."""
@@ -66,7 +69,7 @@ async def get_version(
     version = context.state.versions.get(version_key(deployment.id, number))
     if version is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
-    document = version.document if with_kept_settings else version.submitted
+    document = version.file if file else version.document if with_kept_settings else version.submitted
     return Response(await context.leader.blobs.get(document), media_type="application/json")
 
 

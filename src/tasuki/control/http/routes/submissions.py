@@ -86,12 +86,7 @@ async def restore_version(
     receipt = intent.earlier_answer(context.state, deployment.name, key, document=None, restores=number)
     if receipt is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
-    return api.Acknowledgement(
-        version=receipt.version,
-        metadata_bytes=receipt.metadata_bytes,
-        discarded_writes=receipt.discarded_writes,
-        warnings=views.reasons(receipt.warnings),
-    )
+    return api.Acknowledgement.model_validate(receipt)
 
 
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)
@@ -100,7 +95,7 @@ async def plan_deployment(name: Name, request: Request, context: Context) -> api
     wanted, document = await _read(context, name, await request.body(), is_sent=True)
     tried = await dry_run(context.leader, wanted, document)
     plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
-    return plan.model_copy(update={"discarded_writes": tried.discarded_writes})
+    return plan.model_copy(update={"discarded": tried.discarded})
 
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
@@ -156,6 +151,7 @@ async def submit_version(
     sent: str | None = None,
     pauses: bool = False,
     clears_arrays: bool = False,
+    has_a_file: bool = True,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 
@@ -172,17 +168,12 @@ async def submit_version(
         sent=sent or wanted.document,
         pauses=pauses,
         clears_arrays=clears_arrays,
+        has_a_file=has_a_file,
     )
-    submitted = await submit(context.leader, wanted, document, of=of)
-    outcome = submitted.outcome
+    outcome = (await submit(context.leader, wanted, document, of=of)).outcome
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)
         context.server.note_refusal(caller.tenant, refusal)
         raise api.RefusedError(f"{wanted.name} is refused. {reasons[0].message}", reasons)
-    return api.Acknowledgement(
-        version=outcome.version,
-        metadata_bytes=outcome.metadata_bytes,
-        discarded_writes=submitted.discarded_writes,
-        warnings=views.reasons(outcome.warnings),
-    )
+    return api.Acknowledgement.model_validate(outcome)

@@ -1,0 +1,54 @@
+# Written rows are whatever the entries differ by from the last file
+
+## The problem
+
+A second `tasuki apply` replaced the entries. A tenant wrote 500 rows, applied a program with a larger table, and was told that "1 write" was
+discarded. The undo did not bring them back. `keep_entries: true` avoided that, but then the file's `entries` were ignored, and no row could follow
+a wider key: a gateway with 460,000 rows had to go live empty. `plan` failed on those rows, since the client loaded them all as one file.
+
+The code had a case for each thing that could be kept: resized meters, meters with fewer buckets, sessions, groups that come into use, and an undo's new tables.
+A merge and a conversion on top of those would have multiplied them.
+
+## What counts as written
+
+| option | outcome |
+|---|---|
+| What is in the log | Wrong. A branch copies a base's rows into the log, and a controller's version has a base that no file gave. |
+| What differs from the version's base | Needs no earlier file. But after `keep_entries: true` with an empty file, the next plain edit with that same file would delete the base's rows, and the writes to them. |
+| What differs from both the base and the last file | Keeps "with no writes, a merge replaces" after `keep_entries: true`. But a table that shrinks must drop deleted rows from its base, and then the deletion is forgotten and the file brings the row back. Two rules to explain. |
+| **What differs from the last file** | Chosen. One definition, and base and log become only a way of storing. Its price: rows that `keep_entries: true` held against a file count as written from then on. |
+
+These were compared on paper, by cases. Only the last was built. A controller's version inherits the last file, or else the next `apply` would count as adding
+all its rows, and would win over every write to them.
+
+## What an undo brings back
+
+| option | outcome |
+|---|---|
+| The log that the restored version started from, as before | Misses all that was written while it was the latest. It also stored the whole log at every edit. |
+| The log that it ended with | Brings back rows that a controller has deleted since. A row that came and went leaves no trace to say so. |
+| **What each edit since has set aside** | Chosen. An edit that discards nothing stores nothing. A write that a file has come to make too is set aside as well, or the undo of that file would remove it. |
+
+An edit that replaces the entries has writes wait. To let them through, the rows to set aside would be known only after the acknowledgement, and a
+leader that died in between would lose them. That wait also removed the code that corrected a receipt's count afterwards.
+
+## A wider ternary key
+
+Leaving the mask alone agrees with an unchanged file, but a rule for tenant 5 would then match tenant `0x01000005`. Growing every mask stops a rule for one flag from matching
+packets that have a new one. So a mask grows if it has the old top bit, which is also the rule for exact keys and prefixes. An unchanged file's row then has
+another key than the converted one, and would look removed and added. So a row has two spellings, and the one that the file has is taken.
+
+A row follows only if it can be converted back. A first draft let an undo drop any priority. A delete during a pause would then have missed its row in the version
+that serves, and would still have been answered as live.
+
+A removed parameter gets an edit refused, though the rows could follow. Its values would be lost, and an undo could then bring no row back.
+
+## What the model found
+
+`tests/p4runtime/one_switch.py` draws the three values of `keep_entries`, a controller's commits, and four more changes of shape. Writing its model showed two faults before
+any run. A file's const entries followed into a table that was no longer const. And the order of equal rows depended on whether an edit took the short cut for unchanged tables.
+Its first runs differed from the cluster in one thing, where the model was wrong: a session that a controller writes keeps its message, and so never equals a file's.
+
+## Left as it is
+
+A row's direct counter and buckets are named by its key, so both start again when the key changes.

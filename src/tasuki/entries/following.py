@@ -1,0 +1,178 @@
+"""Converts an item that was written for one version of a program into the same item of another.
+
+Items hold keys and arguments by position, and are converted by name. A row *follows* only if it can be
+converted back, so two versions that serve side by side always agree on which row a write names.
+
+| the other version has | the row |
+|---|---|
+| a wider key | matches the same numbers, or everything if it did before |
+| a narrower key, or another kind of match | follows if that can say the same |
+| an added key | matches everything there, so the key cannot be exact |
+| no such key | follows if it matched everything there |
+| priorities, where it had none | gets its prefix's length plus 1, so the longer prefix still wins |
+| an added parameter | gets the value in that version's `added_params` |
+"""
+
+from collections.abc import Container, Sequence
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.entries import items
+from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
+from tasuki.entries.schema import Schema, fault_in_match
+from tasuki.p4 import Call, KeySignature, Masked, Match, Range, TableSignature
+
+
+class CannotFollowError(Exception):
+    """An item has no counterpart in the other version. The message says why."""
+
+
+class Follower:
+    """Converts items of `origin` for `schema`.
+
+    It `drops_arguments` that `schema` has no parameter for only if told to, since that loses their values.
+    """
+
+    def __init__(self, origin: Schema, schema: Schema, *, drops_arguments: bool = False) -> None:
+        self.origin, self.schema = origin, schema
+        self._drops_arguments = drops_arguments
+        self._has_the_same_keys: dict[Space, bool] = {}
+        self._takes_any_body: dict[Space, bool] = {}
+
+    def changes_nothing(self, space: Space) -> bool:
+        """Say whether whatever `origin` can hold in a space is the very same in `schema`, and fits there."""
+        is_as_large = self.origin.capacity(space) <= self.schema.capacity(space)
+        return is_as_large and self.schema.allows_all_of(self.origin, space)
+
+    def key(self, space: Space, key: bytes, held: Container[bytes] = ()) -> bytes:
+        """Return an item's key in `schema`. Of a row's `spellings`, one that is `held` already is taken."""
+        spellings = self.spellings(space, key)
+        return spellings[-1] if spellings[-1] in held else spellings[0]
+
+    def spellings(self, space: Space, key: bytes) -> list[bytes]:
+        """Return the key that a row gets, and then, if it differs, the one that a file's unchanged row has.
+
+        A file that is left as it was does not lengthen its masks, nor give its rows priorities.
+        """
+        if self._keeps_keys(space):
+            return [key]
+        old, new = self.origin.tables[space.name], self.schema.tables[space.name]
+        found = _spellings(key, old, new)
+        if _can_merge_rows(old, new) and key not in _spellings(found[0], new, old):
+            raise CannotFollowError("the table's keys cannot tell it from other rows")
+        return found
+
+    def body(self, space: Space, key: bytes, body: bytes) -> bytes:
+        """Convert what an item holds, given its key in `schema`. The calls of sources are left out."""
+        if self._keeps_bodies(space):
+            return body
+        held = items.decode_body(body)
+        calls = () if held.sources else tuple(self._call(space, c) for c in items.unpack_calls(held.calls))
+        if held.sources and space.kind is Kind.ROW:
+            profile = self.schema.profile_by_table.get(space.name)
+            if profile is None or profile.name != held.sources[0].space.name:
+                raise CannotFollowError(f"the table does not use {held.sources[0].space}")
+        converted = Body(held.sources, items.pack_calls(calls), held.metadata, held.idle_timeout_ns)
+        encoded = items.encode_body(converted)
+        if why := self.schema.why_unfit(self.schema, space, key, encoded):
+            raise CannotFollowError(why)
+        return encoded
+
+    def _keeps_keys(self, space: Space) -> bool:
+        if space not in self._has_the_same_keys:
+            if not self.schema.can_hold(space):
+                raise CannotFollowError(f"there is no {space}")
+            is_the_programs = space.kind is Kind.ROW and not p4.is_added(space.name)
+            self._has_the_same_keys[space] = not is_the_programs or (
+                self.origin.tables[space.name].keys == self.schema.tables[space.name].keys
+            )
+        return self._has_the_same_keys[space]
+
+    def _keeps_bodies(self, space: Space) -> bool:
+        if space not in self._takes_any_body:
+            origin, old, new = self.origin, *(s.tables.get(space.name) for s in (self.origin, self.schema))
+            if old and new and old.keys != new.keys:
+                rekeyed = replace(old, keys=new.keys, has_priorities=new.has_priorities)
+                origin = replace(origin, tables={**origin.tables, space.name: rekeyed})
+            self._takes_any_body[space] = space in SESSION_SPACES or self.schema.allows_all_of(origin, space)
+        return self._takes_any_body[space]
+
+    def _call(self, space: Space, call: Call) -> Call:
+        old, new = (each.actions_of(space).get(call.action) for each in (self.origin, self.schema))
+        if old is None or new is None:
+            return call  # The schema's own check names the action.
+        old_names, new_names = [each.name for each in old], [each.name for each in new]
+        if old_names == new_names:
+            return call
+        arguments = dict(zip(old_names, call.arguments, strict=True))
+        if not self._drops_arguments and (gone := sorted(arguments.keys() - set(new_names))):
+            raise CannotFollowError(f"action {call.action!r} has no parameter {gone[0]!r}")
+        arguments = self.schema.added_arguments(call.action) | arguments
+        for name in new_names:
+            if name not in arguments:
+                why = (
+                    f"action {call.action!r} has the parameter {name!r}, and `added_params` gives it no value"
+                )
+                raise CannotFollowError(why)
+        return Call(call.action, tuple(arguments[name] for name in new_names))
+
+
+def _can_merge_rows(old: TableSignature, new: TableSignature) -> bool:
+    """Say whether two rows of one table could become one row of the other."""
+    bits = {key.name: key.bits for key in new.keys}
+    is_narrower = any(key.bits > bits.get(key.name, key.bits) for key in old.keys)
+    return is_narrower or old.has_priorities > new.has_priorities
+
+
+def _spellings(key: bytes, old: TableSignature, new: TableSignature) -> list[bytes]:
+    match, priority = items.unpack_row_key(key, old)
+    by_name = {each.name: (part, each) for part, each in zip(match, old.keys, strict=True)}
+    if len(by_name) < len(match) or not new.keys:
+        raise CannotFollowError("the table has other keys")
+    converted, as_written = [], []
+    for each in new.keys:
+        part, was = by_name.pop(each.name, (None, each))
+        converted.append(_converted(part, was, each))
+        is_left_alone = each.kind == was.kind and each.kind in ("ternary", "range") and was.bits < each.bits
+        as_written.append(part if part and is_left_alone else converted[-1])
+    for part, gone in by_name.values():
+        if part != _everything(gone):
+            raise CannotFollowError(f"the table has no key {gone.name!r}")
+    if not new.has_priorities:
+        return [items.row_key(converted, 0)]
+    ranked = priority if old.has_priorities else _prefix_length(match, old.keys) + 1
+    if (converted, ranked) == (as_written, priority):
+        return [items.row_key(converted, ranked)]
+    return [items.row_key(converted, ranked), items.row_key(as_written, priority)]
+
+
+def _converted(part: Match | None, old: KeySignature, new: KeySignature) -> Match:
+    """Convert one key's match. A key that is new has no `part`."""
+    if part is not None and old == new:
+        return part
+    if part is None or part == _everything(old):
+        if new.kind == "exact":
+            raise CannotFollowError(f"it has no value for the exact key {new.name!r}")
+        return _everything(new)
+    if old.mask != new.mask:
+        raise CannotFollowError(f"key {new.name!r} has another mask")
+    old_ones, new_ones = (1 << old.bits) - 1, (1 << new.bits) - 1
+    if isinstance(part, Range) and new.kind != "range" and part.low == part.high:
+        part = Masked(part.low, old_ones)
+    elif isinstance(part, Masked) and new.kind == "range" and part.mask == old_ones:
+        part = Range(part.value, part.value)
+    if isinstance(part, Masked):  # A mask that reaches the top bit goes on to the new top bit.
+        above = new_ones & ~old_ones if part.mask > old_ones >> 1 else 0
+        part = Masked(part.value, (part.mask | above) & new_ones)
+    if fault := fault_in_match(part, new):
+        raise CannotFollowError(f"key {new.name!r}: {fault}")
+    return part
+
+
+def _everything(key: KeySignature) -> Match:
+    return Range(0, (1 << key.bits) - 1) if key.kind == "range" else Masked(0, 0)
+
+
+def _prefix_length(match: Sequence[Match], keys: Sequence[KeySignature]) -> int:
+    parts = zip(match, keys, strict=True)
+    return sum(m.mask.bit_count() for m, key in parts if key.kind == "lpm" and isinstance(m, Masked))

@@ -1,0 +1,482 @@
+"""Works out the entries that a new version starts from, and which writes that discards.
+
+One definition carries every kind of edit: **the writes are whatever the present entries differ by from the
+last file.** A new version's entries are its own file with some writes on top, and `Mode` says which. Every
+write that is not still a difference afterwards is set aside, so an undo can put it on top again.
+
+A switch has a version's entries as a base, with a log replayed over that. A log is only true of the base that
+it was written over. So a space whose rows stay exactly as they are keeps its base and its log, and any other
+is *cut off*: it starts from the new version's own file, and what it differs by is written to a new log.
+"""
+
+import contextlib
+import enum
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from tasuki.entries import items
+from tasuki.entries.catalog import Catalog
+from tasuki.entries.contents import Contents
+from tasuki.entries.documents import describe
+from tasuki.entries.following import CannotFollowError, Follower
+from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
+from tasuki.entries.rows import (
+    ITEMS_IN_A_STEP,
+    SESSIONS,
+    Items,
+    Row,
+    Rows,
+    Steps,
+    are_alike,
+    is_a_meter,
+    item_spaces,
+    items_for,
+    rates_table,
+    rows_in,
+    spaces_of,
+)
+from tasuki.entries.schema import Schema
+from tasuki.entries.updates import Rejection
+
+MOST_MISFITS_NAMED = 10
+
+Differences = dict[bytes, Row | None]
+"""Rows by key. None stands for a row that is deleted."""
+
+
+class Mode(enum.Enum):
+    MERGE = enum.auto()
+    """The writes stay, but for those to a row that the file has changed."""
+    KEEP = enum.auto()
+    """The present entries stay, whatever the file says. It fills only what is new."""
+    REPLACE = enum.auto()
+    """No write stays."""
+    UNDO = enum.auto()
+    """Each write stays if it can, and those that the undone edits set aside come back."""
+
+
+class SetAside(msgspec.Struct, frozen=True):
+    """Writes to a version with this schema."""
+
+    schema: Schema
+    writes: dict[Space, Differences]
+
+    @classmethod
+    def decode(cls, blob: bytes) -> "SetAside":
+        return msgspec.msgpack.decode(blob, type=cls)
+
+
+@dataclass(frozen=True, slots=True)
+class Edit:
+    """`given` is what the new version's document brings, and `file` what the next edit will compare with.
+
+    Those differ for a version that a controller made, which has no file and inherits the last one.
+    `undone` has what each of the edits that an undo takes back had set aside, the latest first.
+    """
+
+    mode: Mode
+    given: Catalog
+    file: Catalog
+    last_file: Catalog
+    undone: Sequence[SetAside] = ()
+
+
+@dataclass(slots=True)
+class Merged:
+    """With `misfits`, the edit is to be refused. `discarded` counts rows by their table or profile."""
+
+    catalog: Catalog
+    set_aside: SetAside
+    cut_off: set[Space] = field(default_factory=set)
+    rewritten: dict[Space, list[Change]] = field(default_factory=dict)
+    discarded: Counter[str] = field(default_factory=Counter)
+    restored_rows: int = 0
+    misfits: list[str] = field(default_factory=list)
+
+
+def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
+    """Merge an edit into the `contents` of the latest version, which do not change."""
+    return _Merge(latest, contents, edit).run()
+
+
+def writes_in(contents: Contents, schema: Schema, file: Catalog) -> Steps[SetAside]:
+    """Return all that a version's entries differ by from a file."""
+    writes = {}
+    for space in spaces_of(schema):
+        present = yield from rows_in(contents.spaces, schema, space)
+        before = yield from _rows_of(file, schema, space)
+        if differences := (yield from _differences(present, before, schema, space)):
+            writes[space] = differences
+    return SetAside(schema, writes)
+
+
+class _Merge:
+    def __init__(self, latest: Catalog, contents: Contents, edit: Edit) -> None:
+        self._latest, self._contents, self._edit = latest, contents, edit
+        self._origin, self._schema = latest.schema, edit.given.schema
+        self._old_spaces, self._new_spaces = (
+            dict.fromkeys(spaces_of(s)) for s in (self._origin, self._schema)
+        )
+        self._follower = Follower(self._origin, self._schema, drops_arguments=edit.mode is Mode.UNDO)
+        self._base: dict[Space, Items] = {}
+        self._merged = Merged(Catalog(self._schema, self._base), SetAside(self._origin, {}))
+        self._result = Contents()
+        """The new version's items. They are only for looking up and for measuring."""
+        self._step = items.Step(ITEMS_IN_A_STEP)
+
+    def run(self) -> Steps[Merged]:
+        for space in self._new_spaces | self._old_spaces:
+            yield
+            if self._stays_as_it_is(space) and self._has_the_same_file(space):
+                self._keep_as_it_is(space)
+            else:
+                yield from self._merge(space)
+        if any(self._merged.rewritten.get(space) for space in self._schema.call_bytes):
+            wanted = self._result.groups_bytes(self._schema)
+            if wanted > max(MOST_GROUPS_BYTES, self._contents.groups_bytes(self._origin)):
+                self._note_misfit(f"its groups, which would take {wanted >> 20} MiB: {TOO_MANY_GROUPS}")
+        return self._merged
+
+    # Spaces that need no look at their rows
+
+    def _stays_as_it_is(self, space: Space) -> bool:
+        """Say whether the new version could use a space's items, and any later write to them, unchanged."""
+        origin, schema = self._origin, self._schema
+        if self._edit.mode is Mode.REPLACE or space not in self._old_spaces or space not in self._new_spaces:
+            return False
+        old, new = item_spaces(origin, space), item_spaces(schema, space)
+        if old != new[: len(old)] or (space == SESSIONS and old != new):
+            return False
+        if not schema.is_writable(space) and not rates_table(schema, space):
+            return False
+        if is_a_meter(space) and origin.capacity(space) != schema.capacity(space):
+            return False
+        profile = origin.profile_by_table.get(space.name) if space.kind is Kind.ROW else None
+        sources = [Space(Kind.MEMBER, space.name)] if space.kind is Kind.GROUP else []
+        sources += [Space(kind, profile.name) for kind in (Kind.MEMBER, Kind.GROUP) if profile]
+        return self._merged.cut_off.isdisjoint(sources) and all(map(self._follower.changes_nothing, old))
+
+    def _has_the_same_file(self, space: Space) -> bool:
+        edit, spaces = self._edit, item_spaces(self._schema, space)
+        if any(space in each.writes for each in edit.undone):
+            return False
+        if not self._schema.is_writable(space):  # Const entries are the program's.
+            return all(edit.given.base.get(each) == self._latest.base.get(each) for each in spaces)
+        if edit.file is edit.last_file:
+            return True
+        last, new = edit.last_file.schema, edit.file.schema
+        has_the_same_shape = all(new.allows_all_of(last, each) for each in spaces if last.capacity(each))
+        is_the_same = all(edit.last_file.base.get(each) == edit.file.base.get(each) for each in spaces)
+        return has_the_same_shape and is_the_same
+
+    def _keep_as_it_is(self, space: Space) -> None:
+        kept = item_spaces(self._origin, space)
+        for each in kept:
+            self._result.spaces[each] = self._contents.spaces[each]
+            if base := self._latest.base.get(each):
+                self._base[each] = base
+        self._merged.cut_off.update(item_spaces(self._schema, space)[len(kept) :])
+
+    # Merging one space
+
+    def _merge(self, space: Space) -> Steps[None]:
+        edit, present, before = self._edit, Rows(), Rows()
+        if space in self._old_spaces:
+            present = yield from rows_in(self._contents.spaces, self._origin, space)
+            before = yield from _rows_of(edit.last_file, self._origin, space)
+        writes = yield from _differences(present, before, self._origin, space)
+        if space not in self._new_spaces:
+            yield from self._set_aside(space, writes, {}, {}, {})
+            self._merged.cut_off.update(item_spaces(self._origin, space) if writes else ())
+            return
+        file = yield from self._file_rows(space)
+        if edit.mode is Mode.KEEP:
+            rows = yield from self._rows_of_what_is_new(space)
+            layer = writes | present if self._origin.is_writable(space) else writes
+        else:
+            rows, layer = dict(file), writes
+        followed = yield from self._follow(space, layer, before, file)
+        if edit.mode is not Mode.REPLACE:
+            yield from self._put_on_top(space, rows, followed, before, file)
+        if edit.undone:
+            yield from self._bring_back(space, rows, file, {key for key, _ in followed.values()})
+        yield from self._set_aside(space, writes, followed, rows, file)
+        if edit.mode is not Mode.REPLACE and not self._merged.misfits:
+            if edit.mode is not Mode.KEEP:
+                yield from self._put_in_order(
+                    rows, (yield from self._ranks(space, rows, present, before, file))
+                )
+            yield from self._lay_out(space, rows, present)
+
+    def _file_rows(self, space: Space) -> Steps[Rows]:
+        edit = self._edit
+        has_them = edit.file.schema.is_writable(space) and self._schema.is_writable(space)
+        return _rows_of(edit.file if has_them else edit.given, self._schema, space)
+
+    def _rows_of_what_is_new(self, space: Space) -> Steps[Rows]:
+        """Return the rows that a version which keeps the present entries takes from its own document."""
+        origin, schema = self._origin, self._schema
+        rows = yield from rows_in(self._edit.given.base, schema, space)
+        if space not in self._old_spaces or not (origin.is_writable(space) and schema.is_writable(space)):
+            return rows
+        if is_a_meter(space):
+            return {k: row for k, row in rows.items() if items.numbers_in(k)[-1] >= origin.capacity(space)}
+        comes_into_use = space.name in origin.unused and space.name not in schema.unused
+        return rows if comes_into_use else {}
+
+    def _follow(
+        self, space: Space, layer: Mapping[bytes, Row | None], before: Rows, file: Rows
+    ) -> Steps[dict[bytes, tuple[bytes, Row | None]]]:
+        """Return, by its old key, each row's new key and form. Rows that cannot follow are left out."""
+        followed: dict[bytes, tuple[bytes, Row | None]] = {}
+        if self._edit.mode is Mode.REPLACE and not file:
+            return followed
+        taken: dict[bytes, Row | None] = {}
+        for key, row in layer.items():
+            if self._step.is_full_after(row.body if row else None):
+                yield
+            try:
+                new_key, new_row = self._converted(self._follower, space, key, row, file)
+                if taken.get(new_key) and new_row:
+                    raise CannotFollowError("the table's keys cannot tell it from another row")
+                if not taken.get(new_key):
+                    followed[key], taken[new_key] = (new_key, new_row), new_row
+            except CannotFollowError as error:
+                if row and self._must_follow(space, key, before, file):
+                    entity = items.unpack(
+                        item_spaces(self._origin, space)[0], key, row.body, self._origin.tables
+                    )
+                    self._note_misfit(f"{describe(entity, self._origin)}: {error}")
+                    if len(self._merged.misfits) >= MOST_MISFITS_NAMED:
+                        break
+        return followed
+
+    def _converted(
+        self, follower: Follower, space: Space, key: bytes, row: Row | None, file: Rows
+    ) -> tuple[bytes, Row | None]:
+        """Convert a write. Of a const entry only the rates were written. Rates go with their meter."""
+        new_key = follower.key(space, key, file)
+        if row is None:
+            if not self._schema.is_writable(space):
+                raise CannotFollowError("the table has const entries")
+            return new_key, None
+        if row.rates and not rates_table(self._schema, space):
+            row = Row(row.order, row.body)
+        if not follower.origin.is_writable(space):
+            if new_key not in file:
+                raise CannotFollowError("the program no longer has it")
+            return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
+        body = follower.body(space, new_key, row.body)
+        if items.sources_in(body):
+            resolved = self._result.with_calls_of_sources(body)
+            if isinstance(resolved, Rejection):
+                raise CannotFollowError(resolved.message)
+            body = resolved
+        return new_key, row if body is row.body else replace(row, body=body)
+
+    def _must_follow(self, space: Space, key: bytes, before: Rows, file: Rows) -> bool:
+        if not self._origin.is_writable(space) or self._edit.mode in (Mode.REPLACE, Mode.UNDO):
+            return False
+        return self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file)
+
+    def _file_has_changed(self, space: Space, key: bytes, before: Rows, file: Rows) -> bool:
+        """Say whether the new file has another row than the last one, for a key of the latest version."""
+        try:
+            new_key = self._follower.key(space, key, file)
+            if not self._schema.is_writable(space) and self._origin.is_writable(space):
+                return key in before
+            row = (
+                self._converted(self._follower, space, key, before.get(key), file)[1]
+                if key in before
+                else None
+            )
+        except CannotFollowError:
+            return key in before
+        return not are_alike(row, file.get(new_key))
+
+    def _put_on_top(
+        self,
+        space: Space,
+        rows: Rows,
+        followed: Mapping[bytes, tuple[bytes, Row | None]],
+        before: Rows,
+        file: Rows,
+    ) -> Steps[None]:
+        mode, added = self._edit.mode, []
+        for key, (new_key, row) in followed.items():
+            if self._step.is_full_after(None):
+                yield
+            is_in_a_file = key in before or new_key in file
+            if mode is Mode.MERGE and is_in_a_file and self._file_has_changed(space, key, before, file):
+                continue
+            if row is None:
+                rows.pop(new_key, None)
+                continue
+            if new_key not in rows:
+                added.append(new_key)
+            rows[new_key] = row
+        capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
+        if len(rows) > capacity and added and mode is not Mode.UNDO:
+            self._note_misfit(f"the {len(rows)} entries of {space}: it would have room for {capacity}")
+        elif len(rows) > capacity:  # The rows that were written last go.
+            for key in sorted(added, key=lambda key: rows[key].order)[capacity - len(rows) :]:
+                del rows[key]
+
+    def _bring_back(self, space: Space, rows: Rows, file: Rows, decided: set[bytes]) -> Steps[None]:
+        """Put on top those writes of the undone edits that fit, unless a later one has touched their row."""
+        capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
+        for set_aside in self._edit.undone:
+            follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
+            writes = set_aside.writes.get(space, {})
+            for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
+                if self._step.is_full_after(row.body if row else None):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    new_key, new_row = self._converted(follower, space, key, row, file)
+                    if new_key in decided or (new_row and new_key not in rows and len(rows) >= capacity):
+                        continue
+                    decided.add(new_key)
+                    self._merged.restored_rows += not are_alike(new_row, rows.get(new_key))
+                    if new_row:
+                        rows[new_key] = replace(new_row, cell=None)
+                    else:
+                        rows.pop(new_key, None)
+
+    def _set_aside(
+        self,
+        space: Space,
+        writes: Differences,
+        followed: Mapping[bytes, tuple[bytes, Row | None]],
+        rows: Rows,
+        file: Rows,
+    ) -> Steps[None]:
+        """Keep for an undo each write that is discarded, or that the new file makes too."""
+        aside, discarded = Differences(), 0
+        for key, written in writes.items():
+            if self._step.is_full_after(None):
+                yield
+            if key in followed:
+                new_key, row = followed[key]
+                is_whole = written is None or row is None or written.rates == row.rates
+                stays = is_whole and are_alike(row, rows.get(new_key))
+                if stays and not are_alike(row, file.get(new_key)):
+                    continue
+            else:
+                stays = written is None
+            aside[key] = written
+            discarded += not stays
+        if aside:
+            self._merged.set_aside.writes[space] = aside
+        if discarded:
+            self._merged.discarded[space.name] += discarded
+
+    def _lay_out(self, space: Space, rows: Rows, present: Rows) -> Steps[None]:
+        """Turn a space's new rows into a base, and the changes that a new log begins with."""
+        for key, row in present.items() if rates_table(self._schema, space) else ():
+            if self._step.is_full_after(None):
+                yield
+            with contextlib.suppress(CannotFollowError):  # A row keeps its buckets, whoever gives its rates.
+                if row.rates and (new_key := self._follower.key(space, key, rows)) in rows:
+                    rows[new_key] = replace(rows[new_key], cell=row.cell)
+        if self._stays_as_it_is(space) and self._schema.is_writable(space) and rows == present:
+            self._keep_as_it_is(space)
+            return
+        given, own = self._edit.given.base, item_spaces(self._schema, space)
+        for each, held in (yield from items_for(rows, self._schema, space, given.get(space, {}))).items():
+            self._result.spaces[each] = dict(held)
+            self._merged.cut_off.add(each)
+            if each in given:
+                self._base[each] = given[each]
+            base = given.get(own[0] if each in SESSION_SPACES else each, {})
+            if changes := (yield from self._changes(base, held)):
+                self._merged.rewritten[each] = changes
+
+    def _ranks(self, space: Space, rows: Rows, present: Rows, before: Rows, file: Rows) -> Steps[Rows]:
+        """Return the rows whose order holds: the present ones, unless the file changes it or adds to them."""
+        if not _is_ranked(self._schema, space) or space not in self._old_spaces:
+            return file
+        now, earlier = Rows(), Rows()
+        for old, new in ((present, now), (before, earlier)):
+            for key, row in old.items():
+                if self._step.is_full_after(None):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    if row.order < FIRST_WRITTEN_ORDER:
+                        new[self._follower.key(space, key, file)] = row
+        adds_none = all(key in now for key, row in rows.items() if row.order < FIRST_WRITTEN_ORDER)
+        return now if adds_none and list(earlier) == list(file) else file
+
+    def _put_in_order(self, rows: Rows, ranks: Rows) -> Steps[None]:
+        """Rank the rows of `ranks` as it does, then others that files gave, and then the inserted ones."""
+        strays = []
+        for key, row in rows.items():
+            if self._step.is_full_after(None):
+                yield
+            if row.order < FIRST_WRITTEN_ORDER and key not in ranks:
+                strays.append(key)
+            elif row.order < FIRST_WRITTEN_ORDER and row is not ranks[key]:
+                rows[key] = replace(row, order=ranks[key].order)
+        first = 1 + max((row.order for row in ranks.values()), default=-1) if strays else 0
+        for order, key in enumerate(sorted(strays, key=lambda key: rows[key].order), first):
+            rows[key] = replace(rows[key], order=order)
+
+    def _changes(self, base: Items, held: Items) -> Steps[list[Change]]:
+        changes = [Change(key, None) for key in base.keys() - held.keys()]
+        for key, value in held.items():
+            if self._step.is_full_after(value):
+                yield
+            if base.get(key) != value:
+                changes.append(Change(key, value, key not in base))
+        return changes
+
+    def _note_misfit(self, misfit: str) -> None:
+        if len(self._merged.misfits) < MOST_MISFITS_NAMED:
+            self._merged.misfits.append(misfit)
+
+
+def _rows_of(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
+    """Return those of a file's rows that a version has a place for. The file may be for another program."""
+    if not file.schema.can_hold(space) or file.schema.is_writable(space) != schema.is_writable(space):
+        return {}
+    rows = yield from rows_in(file.base, file.schema, space)
+    follower = Follower(file.schema, schema, drops_arguments=True)
+    if file.schema is schema or follower.changes_nothing(space):
+        return rows
+    followed, step = {}, items.Step(ITEMS_IN_A_STEP)
+    for key, row in rows.items():
+        if step.is_full_after(row.body):
+            yield
+        with contextlib.suppress(CannotFollowError):
+            new_key, rates = follower.key(space, key), row.rates if rates_table(schema, space) else None
+            followed[new_key] = Row(row.order, follower.body(space, new_key, row.body), rates)
+    return dict(list(followed.items())[: schema.capacity(item_spaces(schema, space)[0])])
+
+
+def _is_ranked(schema: Schema, space: Space) -> bool:
+    """Say whether the order of a space's rows can decide which one a packet meets."""
+    return space.kind is Kind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
+
+
+def _differences(present: Rows, file: Rows, schema: Schema, space: Space) -> Steps[Differences]:
+    """A row that was deleted and inserted again differs by its rank. A const entry differs only by rates."""
+    if not present and not file:
+        return {}
+    is_writable = schema.is_writable(space)
+    is_ranked = _is_ranked(schema, space)
+    differences: Differences = dict.fromkeys(sorted(file.keys() - present.keys())) if is_writable else {}
+    step = items.Step(ITEMS_IN_A_STEP)
+    for key, row in present.items():
+        if step.is_full_after(row.body):
+            yield
+        if not is_writable:
+            differs = row.rates is not None
+        else:
+            differs = not are_alike(row, file.get(key)) or (is_ranked and row.order >= FIRST_WRITTEN_ORDER)
+        if differs:
+            differences[key] = row
+    return differences

@@ -1,0 +1,253 @@
+"""What writes, edits and undos do to the entries of `lab.Shape`, as docs/entries.md has it."""
+
+import copy
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from tests.support.p4runtime import DELETE, INSERT
+from tests.support.programs import lab
+from tests.support.programs.lab import CONST_ROUTES, OLD_RULE, Shape
+
+ROUTES, RULES, SESSIONS = "routes", "rules", "sessions"
+ANY, SOME_B, WHOLE = None, 3, -1
+KEYS = {
+    ROUTES: [(1, ANY), (2, ANY), (3, ANY), (1, SOME_B), (300, ANY)],
+    RULES: [(0, 0), (1, 1), (2, 2), (3, 3), (1, WHOLE)],
+    SESSIONS: [1],
+}
+"""A route's key is `a` and `b`. A rule's is its value and its mask, and rules overlap."""
+FIRST_INSERTED = 100
+"""The order of an inserted row is at least this."""
+
+
+class Row(NamedTuple):
+    order: int
+    value: int
+    offset: int | None = None
+    has_metadata: bool = False
+    """A controller's session is kept with its message, and so is never the same as a file's."""
+
+
+Table = dict[object, Row]
+Writes = dict[object, Row | None]
+
+
+def does(row: Row | None) -> tuple | None:
+    return row and row[1:]
+
+
+@dataclass
+class Version:
+    """`tables` have its rows but for const ones. `added_offset` is its `added_params`.
+
+    `file` has the rows of the last file as this version would hold them, and `set_aside` the writes that it
+    did not keep, each with the shape that it was made to. A controller's version has an `inherited` file.
+    """
+
+    shape: Shape
+    file: dict[str, Table]
+    tables: dict[str, Table] = field(default_factory=dict)
+    added_offset: int | None = None
+    set_aside: tuple[Shape, dict[str, Writes]] | None = None
+    inherited: "Version | None" = None
+
+    def capacity(self, table: str) -> int:
+        sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
+        return sizes.get(table, self.shape.rules_size)
+
+    def keys(self, table: str) -> list:
+        return [key for key in KEYS[table] if self.has_the_key(self.shape, table, key)]
+
+    def has_the_key(self, origin: Shape, table: str, key) -> bool:
+        shape = self.shape
+        if table != ROUTES:
+            return bool(self.capacity(table))
+        a, b = key
+        fits = (
+            a < 1 << shape.key_bits
+            and a & (shape.route_mask or a) == a
+            and (b is ANY or shape.has_second_key)
+        )
+        return fits and shape.route_mask == origin.route_mask and not shape.has_const_routes
+
+    def converted(self, origin: Shape, table: str, key, row: Row, *, may_drop: bool) -> Row | None:
+        """Return a row of another version as this one would have it, if it can."""
+        shape = self.shape
+        if not self.has_the_key(origin, table, key):
+            return None
+        if row.value == OLD_RULE:
+            return row if shape.has_old_rule else None
+        if table != SESSIONS and row.value >= 1 << shape.value_bits:
+            return None
+        if table != ROUTES or shape.has_offset == origin.has_offset:
+            return row
+        if shape.has_offset:
+            return None if self.added_offset is None else row._replace(offset=self.added_offset)
+        return row._replace(offset=None) if may_drop else None
+
+    def inherit(self, origin: "Version") -> None:
+        self.inherited = origin = origin.inherited or origin
+        for table, rows in origin.file.items():
+            found = {k: self.converted(origin.shape, table, k, row, may_drop=True) for k, row in rows.items()}
+            self.file[table] = dict([each for each in found.items() if each[1]][: self.capacity(table)])
+
+    def writes(self, table: str) -> Writes:
+        rows, file = self.tables[table], self.file[table]
+        is_ranked = table == RULES or (table == ROUTES and self.shape.has_second_key)
+        writes: Writes = dict.fromkeys(file.keys() - rows.keys())
+        for key, row in rows.items():
+            if does(row) != does(file.get(key)) or (is_ranked and row.order >= FIRST_INSERTED):
+                writes[key] = row
+        return writes
+
+    def route_for(self, a: int, b: int) -> int:
+        if self.shape.has_const_routes:
+            return CONST_ROUTES.get(a, 0)
+        row = self.tables[ROUTES].get((a, b)) or self.tables[ROUTES].get((a, ANY)) or Row(0, 0)
+        return row.value + (row.offset or 0)
+
+    def rules_for(self, a: int) -> set[int]:
+        """Two rows of one order, as two files' can be in an older version, may win either way."""
+        hits = [row for (value, mask), row in self.tables[RULES].items() if a & mask == value]
+        return {row.value for row in hits if row.order == min(hits).order} or {0}
+
+    def spelt(self, table: str, key, row: Row) -> dict:
+        """Return a row as it is written and listed."""
+        if table == RULES:
+            return lab.rule(key[0], row.value, mask=key[1] & (1 << self.shape.key_bits) - 1)
+        (a, b), spelt = key, lab.route(key[0], row.value)
+        if self.shape.has_second_key:
+            spelt |= {"match": {"a": a, "b": [b, 0xFF] if b else [0, 0]}, "priority": 2 if b else 1}
+        if self.shape.has_offset:
+            spelt["action_params"]["offset"] = row.offset
+        return spelt
+
+
+class RefusedError(Exception):
+    pass
+
+
+@dataclass
+class Change:
+    """One edit of `latest` into `version`, which gets its tables. `keeps` is as `keep_entries`."""
+
+    latest: Version
+    version: Version
+    keeps: bool | None = None
+    undone: list[Version] | None = None
+    discarded: int = 0
+    restored: int = 0
+
+    def make(self) -> None:
+        aside = {table: self._merge(table) for table in KEYS}
+        self.version.set_aside = self.latest.shape, aside
+
+    def _converted(self, table: str, key, row: Row) -> Row | None:
+        return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
+
+    def _file_has_changed(self, table: str, key) -> bool:
+        before, after = self.latest.file[table].get(key), self.version.file[table].get(key)
+        if before is None:
+            return after is not None and self.version.has_the_key(self.latest.shape, table, key)
+        converted = self._converted(table, key, before)
+        return converted is None or does(converted) != does(after)
+
+    def _merge(self, table: str) -> Writes:
+        latest, version, file = self.latest, self.version, self.version.file[table]
+        writes, is_undo = latest.writes(table), self.undone is not None
+        is_gone = table == RULES and not version.capacity(table)
+        rows, on_top, followed = dict(file), writes, {}
+        if self.keeps:
+            is_new = not latest.capacity(table) or (
+                table == SESSIONS and version.shape.clones and not latest.shape.clones
+            )
+            rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
+        for key, row in on_top.items():
+            gives_way = self.keeps is False or (
+                self.keeps is None and not is_undo and self._file_has_changed(table, key)
+            )
+            new = row and self._converted(table, key, row)
+            if new if row else version.has_the_key(latest.shape, table, key):
+                followed[key] = new
+                if not gives_way:
+                    rows[key] = new
+            elif row and not (gives_way or is_undo or is_gone):
+                raise RefusedError
+        rows = {key: row for key, row in rows.items() if row}
+        while len(rows) > version.capacity(table):
+            if not is_undo:
+                raise RefusedError
+            del rows[max(rows.keys() - file.keys(), key=lambda key: rows[key].order)]
+        self._bring_back(table, rows, set(followed))
+        version.tables[table] = rows if self.keeps else self._ranked(table, rows)
+
+        aside = {}
+        for key, row in writes.items():
+            stays = does(followed[key]) == does(rows.get(key)) if key in followed else row is None
+            self.discarded += not stays
+            if not stays or key not in followed or does(followed[key]) == does(file.get(key)):
+                aside[key] = row
+        return aside
+
+    def _bring_back(self, table: str, rows: Table, decided: set) -> None:
+        version = self.version
+        for shape, aside in (each.set_aside for each in reversed(self.undone or ())):
+            for key, row in sorted(aside[table].items(), key=lambda item: item[1].order if item[1] else -1):
+                new = row and version.converted(shape, table, key, row, may_drop=True)
+                has_room = key in rows or len(rows) < version.capacity(table)
+                if key not in decided and (
+                    (new and has_room) if row else version.has_the_key(shape, table, key)
+                ):
+                    decided.add(key)
+                    self.restored += does(new) != does(rows.pop(key, None))
+                    rows.update({key: new} if new else {})
+
+    def _ranked(self, table: str, rows: Table) -> Table:
+        """Rank the file's rows, then those that other files gave, and then the inserted ones."""
+        ranks, given = self.version.file[table], [k for k, row in rows.items() if row.order < FIRST_INSERTED]
+        present = {k: row for k, row in self.latest.tables[table].items() if row.order < FIRST_INSERTED}
+        if (
+            self.keeps is None
+            and list(self.latest.file[table]) == list(ranks)
+            and present.keys() >= set(given)
+        ):
+            ranks = present
+        strays = sorted((key for key in given if key not in ranks), key=lambda key: rows[key].order)
+        first = 1 + max((row.order for row in ranks.values()), default=-1)
+        orders = {key: row.order for key, row in ranks.items()} | {k: n for n, k in enumerate(strays, first)}
+        return rows | {key: rows[key]._replace(order=orders[key]) for key in given}
+
+
+@dataclass
+class Model:
+    """`versions` has each one as it was acknowledged."""
+
+    latest: Version
+    serving: Version
+    versions: list[Version] = field(default_factory=list)
+    is_paused: bool = False
+
+    def acknowledge(self, version: Version) -> None:
+        self.latest = version
+        self.versions.append(copy.deepcopy(version))
+        if not self.is_paused:
+            self.serving = version
+
+    def after(self, verb: int, table: str, key: object, row: Row) -> list[Table] | None:
+        """Return a table in the latest version and in the one that serves after an update, or None."""
+        latest, serving = self.latest, self.serving
+        rows, older = dict(latest.tables[table]), dict(serving.tables[table])
+        if (verb == INSERT) == (key in rows):
+            return None
+        if verb == DELETE:
+            del rows[key]
+            if serving.has_the_key(latest.shape, table, key):
+                older.pop(key, None)
+            return [rows, older]
+        rows[key] = row = row._replace(order=rows.get(key, row).order)
+        converted = serving.converted(latest.shape, table, key, row, may_drop=True)
+        if converted is None:
+            return None
+        older[key] = converted._replace(order=older.get(key, row).order)
+        fits = len(rows) <= latest.capacity(table) and len(older) <= serving.capacity(table)
+        return [rows, older] if fits else None

@@ -1,0 +1,19 @@
+"""Runs a merge of entries to its end."""
+
+from tasuki.entries import Catalog, Contents, Schema
+from tasuki.entries.merging import Edit, Merged, Mode, merge
+
+
+def merged(latest: Catalog, contents: Contents, edit: Edit) -> Merged:
+    steps = merge(latest, contents, edit)
+    while True:
+        try:
+            next(steps)
+        except StopIteration as end:
+            return end.value
+
+
+def misfits(contents: Contents, origin: Schema, schema: Schema) -> list[str]:
+    """Name the written rows that cannot follow an edit, where no file has any rows."""
+    latest, given = Catalog(origin, {}), Catalog(schema, {})
+    return merged(latest, contents, Edit(Mode.MERGE, given, given, latest)).misfits
