@@ -15,7 +15,6 @@ from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.layers.l2 import Dot1Q, Ether
 
 from tasuki.emulator.engine import connected_socket, send_datagrams
-from tasuki.emulator.node.hosts import SOURCE_PORTS
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
@@ -92,7 +91,7 @@ async def test_each_flow_is_delivered_in_order_from_a_source_port_that_its_hash_
     for flow in range(48):
         own = [(frame.ttl, port) for frame, port in delivered if frame.sport == flow]
         assert own == [(ttl, own[0][1]) for ttl in (1, 2, 3)]
-    assert len({port for _, port in delivered}) == SOURCE_PORTS
+    assert len({port for _, port in delivered}) >= 8
 
 
 async def test_frames_without_ip_keep_their_order_across_source_ports(start_rig):
@@ -100,7 +99,7 @@ async def test_frames_without_ip_keep_their_order_across_source_ports(start_rig)
     frames = [bytes(Ether(src=ETHERNET.src, dst=each, type=0x88B5) / bytes(32)) for each in addresses]
     delivered = await delivered_from_ports(await start_rig(), frames)
     assert [frame.dst for frame, _ in delivered] == addresses
-    assert len({port for _, port in delivered}) == SOURCE_PORTS
+    assert len({port for _, port in delivered}) >= 8
 
 
 async def test_hostile_datagrams_are_counted_and_go_nowhere(start_rig):

@@ -50,7 +50,7 @@ def refuse_other_source(source: str, complaint: str, file: str) -> None:
     if "core.p4" not in code and "v1model.p4" not in code and _P4_14.search(code):
         raise UnsupportedError(
             f"{file} is P4-14, and Tasuki compiles only P4-16. Run `p4c-bm2-ss --std p4-14 {file} -o "
-            "program.json`, and name that JSON as the program."
+            "program.json` with a p4c that is built with P4-14, and name that JSON as the program."
         )
 
 
