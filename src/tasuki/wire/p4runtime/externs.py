@@ -11,8 +11,7 @@ from google.protobuf import any_pb2
 
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
-from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule
-from tasuki.forwarding import controller_queue
+from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule, controller_queue
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.terms import Stamp
 from tasuki.wire.directory import NodeAddresses
