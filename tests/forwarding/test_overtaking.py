@@ -359,3 +359,22 @@ def test_a_lost_source_costs_another_none_of_its_stuck_packets():
     scene.retry("d")
     ticks(scene, 2)
     assert delivered(scene) == [0, 1]
+
+
+@pytest.mark.parametrize("is_heard_again", [False, True])
+def test_packets_wait_at_their_rack_while_the_only_way_to_their_register_is_silent(is_heard_again):
+    scene = Scene(by_a_and_d().routes())
+    scene.paused.add("d")
+    scene.nodes["a"].suspect("d", is_suspect=True)
+    scene.pump("a")
+    scene.run()
+    send(scene)
+    scene.run()
+    assert scene.progress(1)["west"].buffered
+    if is_heard_again:
+        scene.nodes["a"].suspect("d", is_suspect=False)
+        scene.resume("d")
+    else:
+        scene.cut("west", "a")
+    scene.run()
+    assert delivered(scene) == [0]

@@ -295,8 +295,11 @@ class Wiring:
         for neighbour in sorted(process.machine.awaited.union(process.silent_since_s)):
             if self._answers(process, neighbour):
                 process.silent_since_s.pop(neighbour, None)
+                process.machine.suspect(neighbour, is_suspect=False)
             elif now_s > process.silent_since_s.setdefault(neighbour, now_s) + FENCE_S:
                 self._end(process, neighbour)
+            elif now_s > process.silent_since_s[neighbour] + FENCE_S / 3 and neighbour in process.sessions:
+                process.machine.suspect(neighbour, is_suspect=True)
 
     @staticmethod
     def _end(process: Process, neighbour: str) -> None:

@@ -178,6 +178,20 @@ def test_packets_for_a_quiet_neighbour_wait_for_the_answer_to_a_probe(new_bench)
     assert bench.upcalls() == [(Upcall.HEARD, OUT, b"")]
 
 
+@pytest.mark.parametrize("was_fenced", [True, False])
+def test_a_node_that_wakes_to_find_itself_fenced_by_one_neighbour_answers_no_other(new_bench, was_fenced):
+    bench = new_bench(fence_s=0.2)
+    bench.datapath.set_attention(LAST_BACKUP, True, False)
+    if was_fenced:
+        bench.far_ends[OUT].sendall(frame(frames.PROBE))
+    bench.far_ends[OUT].close()
+    time.sleep(0.3)
+    bench.feed(frame(frames.PROBE))
+    ended = {link for kind, link, _ in bench.upcalls() if kind == Upcall.ENDED}
+    assert ended == ({IN, OUT, BACKUP, LAST_BACKUP} if was_fenced else {OUT})
+    assert bench.frames_on(IN) == ([] if was_fenced else [(frames.ALIVE, b"")])
+
+
 def counts_of(loop):
     counts = Counter()
     for tag, event, count in loop.take_counts():

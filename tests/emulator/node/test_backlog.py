@@ -8,10 +8,11 @@ from tasuki.emulator.datapath import Rate
 from tasuki.emulator.node.capacity import DEEP_QUEUE_S, FULL_BYTES, Backlog, capacity_of
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, Limit, Policer
 from tasuki.forwarding import Batch, Outbox
+from tasuki.forwarding.packets import ORIGIN_BYTES
 from tasuki.wire.overload import Severity
 
 CAPACITY = capacity_of(8, 1)
-TENTH_OF_A_SECOND = Batch(bytes(100_000), array("Q", [0]).tobytes())
+TENTH_OF_A_SECOND = Batch(bytes(100_000), bytes(ORIGIN_BYTES))
 
 
 def worst_complaints(outbox, tenths, *, arriving):

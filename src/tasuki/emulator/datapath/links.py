@@ -9,9 +9,11 @@ first part too. A packet is never shown its own batch, which only the emulator h
 """
 
 import contextlib
+import fcntl
 import math
 import os
 import select
+import termios
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -80,8 +82,10 @@ class Link:
         self.queued, self.queued_bytes = False, 0.0  # Python has something to send first.
         self._sent_packet_bytes = self._received_packet_bytes = self._backlog_in_bytes = 0.0
 
-    def _end_session(self) -> None:
+    def end_session(self) -> None:
         """Its packets take their backups at once, unless they would overtake any that Python holds."""
+        if self._socket < 0:
+            return
         if not self.queued_bytes:
             self._shared.dead_links.append(self._number)
         self.close_session()
@@ -100,6 +104,13 @@ class Link:
         if self._socket >= 0 and self._probed_at == math.inf:
             self._probed_at = self._shared.now
             self._write_frame(frames.PROBE, b"")
+
+    @property
+    def has_fenced_us(self) -> bool:
+        """Whether the neighbour has ended the session after something that this node has yet to read."""
+        if self._socket < 0 or not self._has_ended():
+            return False
+        return any(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)))
 
     def probe_if_idle(self) -> None:
         if self.watched and self._quiet() > WATCH / 2:
@@ -213,7 +224,7 @@ class Link:
     def _serve(self, events: int) -> None:
         if events & _ENDED or (self._quiet() > WATCH and self._has_ended()):
             # This node may have been fenced while it was not running, so what is unread is stale.
-            self._end_session()
+            self.end_session()
             return
         if events & select.EPOLLOUT and self.unsent:
             self._write_unsent()
@@ -257,7 +268,7 @@ class Link:
             try:
                 kind, body = frames.split_frame(self._unread)
             except InputError:
-                self._end_session()
+                self.end_session()
                 return
             self._stalled = (self._blocked and kind == frames.PACKETS) or self._shared.is_python_behind
             if self._stalled or body is None:

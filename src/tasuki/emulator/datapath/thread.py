@@ -55,6 +55,7 @@ class PythonDatapath:
         with self._gate:
             self._lock.acquire()
         self._shared.read_clock()
+        self._fence_itself()
 
     def unlock(self, wake_on: int, /) -> None:
         self._wake_on = wake_on
@@ -98,6 +99,7 @@ class PythonDatapath:
     def poll(self) -> None:
         shared = self._shared
         shared.read_clock()
+        self._fence_itself()
         if not shared.loop.is_behind:
             shared.loop.excess_s = 0
         shared.loop.begin_turn()
@@ -113,6 +115,17 @@ class PythonDatapath:
 
     def is_behind(self) -> bool:
         return self._shared.loop.is_behind
+
+    def _fence_itself(self) -> None:
+        """Ends every session if this node has stood still, and some neighbour has fenced it meanwhile.
+
+        The others may have begun to probe it later, for packets that the first sent round it. An answer would
+        bring those packets to a node that is being left out of the routes. This way they take their backups.
+        """
+        has_stood_still = self._shared.now > self._watch_at + WATCH * self._shared.fence_s
+        if has_stood_still and any(link.has_fenced_us for link in self._links.values()):
+            for link in self._links.values():
+                link.end_session()
 
     def _watch_links(self) -> None:
         """Probes the idle links whose silence matters, and reports the probes that have had no answer."""

@@ -143,6 +143,7 @@ class Links:
             self._dead_interval(link)  # This asks the neighbour's machine, which needs time to answer.
         elif kind == Upcall.HEARD:
             self._silent_checks.pop(link, None)
+            self._machine.suspect(link.neighbour, is_suspect=False)
 
     def _receive(self, link: Link, decode: Callable[[bytes], Message | Goodbye], body: bytes) -> None:
         try:
@@ -210,9 +211,12 @@ class Links:
             self._next_check = None
             for link in list(self._silent_checks):
                 self._silent_checks[link] += 1
-                if self._silent_checks[link] >= _CHECKS_PER_FENCE * self._dead_interval(link):
+                fence_checks = _CHECKS_PER_FENCE * self._dead_interval(link)
+                if self._silent_checks[link] >= fence_checks:
                     _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
                     self._fail(link, "silence")
+                elif link.session and 3 * self._silent_checks[link] >= fence_checks:
+                    self._machine.suspect(link.neighbour, is_suspect=True)
 
     def _dead_interval(self, link: Link) -> int:
         """In fence times."""

@@ -174,12 +174,12 @@ class Closing:
         """
         generation = vertex.generation
         may_be_stuck = generation.dead or generation.refused or vertex.duty is Duty.BUFFER
-        if generation.superseded or not (may_be_stuck or vertex.has_refused):
+        if generation.superseded or not (may_be_stuck or vertex.has_refused or self._traffic.links.suspects):
             return
         carries_packets = isinstance(vertex.entry.action, Forward | Run) and not vertex.entry.watched
         if not carries_packets:
             return
-        is_stuck, is_soft = vertex.has_no_way_on, False
+        is_stuck, is_soft = vertex.has_no_way_on or self._is_about_to_be_stuck(vertex), False
         if not is_stuck and self._strands_some(vertex):
             is_stuck, is_soft = True, not self.firm_refusal_ticks.setdefault(vertex, FIRM_REFUSAL_TICKS)
         else:
@@ -188,6 +188,16 @@ class Closing:
             vertex.has_refused, vertex.has_softened = is_stuck, is_soft
             for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
                 self._traffic.send(source, vertex.refusal)
+
+    def _is_about_to_be_stuck(self, vertex: Vertex) -> bool:
+        """Whether its only ways to a register are by silent neighbours. Packets here may be overtaken."""
+        hops = [
+            hop
+            for group in vertex.ordered_groups
+            for hop in vertex.entry.groups[group]
+            if vertex.is_live(hop)
+        ]
+        return bool(hops) and all(hop.node in self._traffic.links.suspects for hop in hops)
 
     def _strands_some(self, vertex: Vertex) -> bool:
         """Whether this switch has lost all other switches, and an entry needs them for some of its ports.

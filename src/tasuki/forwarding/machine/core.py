@@ -323,8 +323,17 @@ class NodeMachine:
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
 
+    def suspect(self, neighbour: str, *, is_suspect: bool) -> None:
+        """A neighbour has been silent for a good part of the fence time, or has been heard again."""
+        suspects = self._traffic.links.suspects
+        if is_suspect != (neighbour in suspects):
+            suspects ^= {neighbour}
+            for generation in self._generations.values():
+                self._closing.examine(generation.vertices if neighbour in generation.neighbours else ())
+
     def end_session(self, neighbour: str) -> None:
         """The session has died, or could not be opened."""
+        self.suspect(neighbour, is_suspect=False)
         self._traffic.sort_output()
         self._traffic.loop.forget_markers(self._traffic.links.numbers[neighbour])
         self._offered.pop(neighbour, None)

@@ -104,6 +104,7 @@ void open_session(Datapath *, Link *, int socket);
 void close_session(Datapath *, Link *);
 void serve_link(Datapath *, Link *, u32 events);
 void resume_links(Datapath *);
+void fence_itself(Datapath *);
 void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);
 bool write_link(Datapath *, Link *, Frame head, Frame body);

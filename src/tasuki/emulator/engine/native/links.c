@@ -1,6 +1,7 @@
 /* Sessions with neighbours. The twin of tasuki.emulator.datapath.links. */
 #include "datapath.h"
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 /* As in tasuki.emulator.datapath.frames. */
@@ -328,6 +329,23 @@ void resume_links(Datapath *self) {
         if (was_stalled)
             take_frames(self, link);
     }
+}
+
+static bool has_fenced_us(Link *link) {
+    int unread_bytes = 0;
+    return link->socket >= 0 && has_ended(link) && !ioctl(link->socket, FIONREAD, &unread_bytes) && unread_bytes;
+}
+
+/* See `_fence_itself` of the twin. */
+void fence_itself(Datapath *self) {
+    if (self->now <= self->watch_at + WATCH * self->fence_s)
+        return;
+    bool was_fenced = false;
+    FOR_EACH(Link, link, self->links)
+        was_fenced |= has_fenced_us(link);
+    FOR_EACH(Link, link, self->links)
+        if (was_fenced && link->socket >= 0)
+            end_session(self, link);
 }
 
 /* Probes the idle links whose silence matters, and reports the probes that have had no answer. */

@@ -11,7 +11,10 @@ from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, PIECE_BYTES, PIECE_S,
 
 
 class Links:
-    """`most_bytes` has each one's largest packet, less the tag. `waiting` has the outboxes in use."""
+    """`most_bytes` has each one's largest packet, less the tag. `waiting` has the outboxes in use.
+
+    The `suspects` are silent, and have not been fenced yet.
+    """
 
     def __init__(
         self, loop: Loop, generations: Mapping[int, Generation], vertices: Mapping[int, Vertex]
@@ -19,6 +22,7 @@ class Links:
         self.numbers: dict[str, int] = {}
         self.neighbours: dict[int, str] = {}
         self.endpoints: Container[str] = ()
+        self.suspects: set[str] = set()
         self.most_bytes: dict[str, int] = {}
         self.outboxes: defaultdict[str, Outbox] = defaultdict(Outbox)
         self.waiting: dict[str, Outbox] = {}
