@@ -1,7 +1,5 @@
 """Which deployments are told to send less, for what they have waiting for one link."""
 
-from array import array
-
 import pytest
 
 from tasuki.emulator.datapath import Rate
