@@ -4,12 +4,14 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from tasuki.errors import InputError
+from tasuki.p4.bmv2.annotations import annotated
 from tasuki.p4.bmv2.architectures import refuse_other_source
 
 P4C = "p4c-bm2-ss"
@@ -31,12 +33,17 @@ def compile_p4(source: Path) -> Mapping[str, Any]:
     if not source.is_file():
         raise InputError(f"{source} cannot be read: there is no such file.")
     with tempfile.TemporaryDirectory() as folder:
-        compiled = Path(folder) / "program.json"
-        command = [str(Path(compiler).absolute()), f"./{source.name}", "-o", str(compiled)]
-        finished = subprocess.run(
-            command, cwd=source.parent, capture_output=True, text=True, errors="replace", check=False
+        compiled, p4info, entries = (
+            Path(folder, f"{name}.json") for name in ("program", "p4info", "entries")
         )
-        if finished.returncode or not compiled.exists():
+        command = [str(Path(compiler).absolute()), f"./{source.name}", "-o", str(compiled)]
+        run = partial(subprocess.run, cwd=source.parent, capture_output=True, text=True, errors="replace")
+        describing = ["--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries)]
+        if not run([*command, *describing]).returncode and compiled.exists():
+            program = annotated(compiled.read_bytes(), p4info.read_bytes(), entries.read_bytes())
+        elif not (finished := run(command)).returncode and compiled.exists():
+            program = compiled.read_bytes()  # p4c compiles some programs for which it can write no P4Info.
+        else:
             refuse_other_source(text, finished.stderr, str(source))
             raise InputError(f"{P4C} rejects {source}:\n{finished.stderr.strip()}")
-        return msgspec.json.decode(compiled.read_bytes(), type=dict[str, Any])
+    return msgspec.json.decode(program, type=dict[str, Any])

@@ -70,3 +70,10 @@ def test_one_whose_replacement_adds_bytes_stays_with_a_warning_and_an_event():
     [event] = [event for event in cluster.leader.state.events.values() if event.kind == "outdated"]
     assert "adds 5 bytes" in event.message
     assert warnings(cluster) == ["outdated_split"]
+
+
+def test_one_that_is_known_to_be_wrong_is_replaced_even_if_that_adds_bytes():
+    cluster = with_an_outdated_split("xY", metadata_bytes=5)
+    cluster.mended_split = replace(cluster.mended_split, was_misread=True)
+    cluster.until(lambda: serves_a_mended_split(cluster), within_s=60)
+    cluster.expect_nothing_lost()

@@ -18,7 +18,14 @@ from tasuki.p4 import Assign, op
 from tasuki.place import Chain
 from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits, tables_left_out
 from tasuki.workload import RMT
-from tests.support.chains import differences, loaded, on_simple_switch, split_at_random, through_engines
+from tests.support.chains import (
+    copies_from,
+    differences,
+    loaded,
+    on_simple_switch,
+    split_at_random,
+    through_engines,
+)
 from tests.support.programs import replicating
 from tests.support.programs.drawing import MOST_PASSES, draw
 from tests.support.programs.ordinary import ordinary_program
@@ -262,6 +269,30 @@ def cloning_a_frame_that_is_lost() -> p4.Program:
 def test_a_clone_that_cannot_be_parsed_again_is_refused_and_not_misparsed():
     [reason] = split_within(46, cloning_a_frame_that_is_lost()).reasons
     assert (reason.code, reason.subjects) == ("unsupported", ("start",))
+
+
+@pytest.mark.parametrize("stages", [2, 12])
+def test_a_version_that_is_deployed_with_such_clones_drops_and_counts_them(stages):
+    """An earlier compiler misparsed them, and its split would stay if this one were refused."""
+    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
+
+    def load(without):
+        program = p4.load_program(source, without=without)
+        return program, p4.load_entries({"clone_session_entries": [SESSION_TO_PORT_3]}, program)
+
+    def split_it(program):
+        return split_within(46, program, stages=stages)
+
+    assert not isinstance(split_with_what_fits(load, split_it, None), tuple)
+    program, entries, chain = split_with_what_fits(load, split_it, None, is_deployed=True)
+    assert [warning.code for warning in chain.warnings] == ["later_clones_dropped"]
+    assert split_with_what_fits(load, split_it, chain)[0] == program
+    segments = [(Segment(part), bank) for part, bank in loaded(program, chain, entries)]
+    runners = [segment.bind(segment.load_bank(bank)) for segment, bank in segments]
+    left = [(1, frame())]
+    for runner in runners * 2:
+        left = [(each.port, each.frame) for sent in left for each in copies_from(runner, *sent)]
+    assert sorted((port, bool(sent)) for port, sent in left) == [(0, True), (p4.PASS_PORT, False)]
 
 
 def test_a_later_pass_is_counted_without_its_envelope():

@@ -1,6 +1,6 @@
 """What differs between two versions of a deployment, by meaning and not by text."""
 
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, fields, replace
 from typing import Any, Literal, TypeVar
 
@@ -10,6 +10,7 @@ from tasuki import api, p4
 from tasuki.client.client import Client
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
+from tasuki.p4.limits import MAX_SIZE
 
 Key = TypeVar("Key", bound=Hashable)
 Thing = TypeVar("Thing")
@@ -84,7 +85,7 @@ def changes(
     Otherwise its rows are compared with those of the `last_file`, if a controller has made versions since.
     """
     files = last_file or old, new
-    programs = [p4.load_program(each["program"], each.get("entries")) for each in files]
+    programs = [p4.load_program(_taking_rows(each, files), each.get("entries")) for each in files]
     before, after = (p4.load_entries(each.get("entries"), p) for each, p in zip(files, programs, strict=True))
     settings = [p4.read_settings(each.get("entries")) for each in (old, new)]
     if last_file and new.get("keep_entries") is None:
@@ -105,6 +106,23 @@ def changes(
         *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
     ]
+
+
+def _taking_rows(document: Document, compared: Iterable[Document]) -> Any:
+    """Return a program whose `entries` are not const wherever a file gives rows, if it has a P4Info.
+
+    Only the leader can read the P4Info, and it refuses rows for a table that is const after all.
+    """
+    program = document["program"]
+    named = {
+        row["table"] for each in compared for row in (each.get("entries") or {}).get("table_entries", ())
+    }
+    endings = tuple(f".{name}" for name in named)
+    tables = (table for pipeline in program["pipelines"] for table in pipeline.get("tables", ()))
+    seeded = [t["name"] for t in tables if t.get("entries") and f".{t['name']}".endswith(endings)]
+    if not (seeded and document.get("p4info")):
+        return program
+    return p4.with_initial_entries(program, dict.fromkeys(seeded, p4.InitialEntries(MAX_SIZE)))
 
 
 def _compare(

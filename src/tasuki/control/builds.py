@@ -21,6 +21,7 @@ from tasuki.p4 import (
     Entries,
     Program,
     Settings,
+    drops_later_clones,
     find_omissions,
     fit_together,
     load_entries,
@@ -111,6 +112,7 @@ def compile_version(
             lambda p: _split(job, p, source, previous, targets),
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
+            is_deployed=job.own_build is not None,
         )
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error)),))
@@ -159,6 +161,7 @@ def compile_version(
         counter_epoch=_counter_epoch(heir),
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,
+        was_misread=_was_misread(program),
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
@@ -200,6 +203,15 @@ def _split(
         improve=job.improve,
         try_segment=targets.compile,
     )
+
+
+def _was_misread(program: Program) -> bool:
+    """Say whether earlier compilers are known to give a program another meaning than it has."""
+    for table in program.tables().values():
+        has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)
+        if table.initial_entries or (table.const_entries and has_odd_prefixes):
+            return True
+    return drops_later_clones(program)
 
 
 def _is_up_to_date(job: CompileJob, source: str) -> bool:

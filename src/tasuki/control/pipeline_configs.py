@@ -47,8 +47,9 @@ def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Confi
     return Config(pipeline, request.cookie, len(pipeline.p4info) + objects_bytes)
 
 
-def program_in(name: str, body: bytes) -> bytes:
-    return read_request(name, body).program
+def program_in(body: bytes) -> bytes:
+    """Return a document's program just as it was sent."""
+    return bytes(msgspec.json.decode(body, type=dict[str, msgspec.Raw])["program"])
 
 
 def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:

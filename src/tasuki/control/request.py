@@ -19,6 +19,7 @@ from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import plain_request
 from tasuki.json_text import whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
+from tasuki.p4runtime.p4info import as_described
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -34,7 +35,10 @@ _IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
 @dataclass(frozen=True, slots=True)
 class Request:
-    """`program` and `entries` are still JSON. `digest` is that of the whole body."""
+    """`program` and `entries` are still JSON. `digest` is that of the whole body.
+
+    The program has been told by the P4Info which of its `entries` are not const.
+    """
 
     name: str
     service: Service
@@ -73,9 +77,10 @@ def read_request(name: str, body: bytes) -> Request:
         added_params = decode(
             msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
         )
-    config = _read_config(p4info, cookie)
+    text, number = _read_config(p4info, cookie)
+    program = as_described(program, text)
     return Request(
-        name, read_service(rest), program, entries, digest(body), keep_entries, *config, added_params
+        name, read_service(rest), program, entries, digest(body), keep_entries, text, number, added_params
     )
 
 

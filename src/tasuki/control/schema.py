@@ -129,6 +129,11 @@ _STEPS_TO_4: list[Callable[[Tables], None]] = [
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
 
+def _registers_in(build: dict[str, Any]) -> list[dict[str, Any]]:
+    used = (each for segment in build["chain"]["segments"] for each in segment.get("registers", ()))
+    return [*used, *build.get("unused_registers", ())]
+
+
 def _describe_saved_cells(tables: Tables) -> None:
     """Have each saved page say its register's shape, and each register its presets' digest.
 
@@ -138,8 +143,7 @@ def _describe_saved_cells(tables: Tables) -> None:
     for release in tables["releases"].values():
         build = release["build"]
         build.pop("zeroed_registers", None)
-        used = (each for segment in build["chain"]["segments"] for each in segment.get("registers", ()))
-        for register in (*used, *build.get("unused_registers", ())):
+        for register in _registers_in(build):
             digest = register["id"].rpartition(".")[2].partition("+")[2]
             register["presets"] = "" if digest == "0" else digest
             registers[register["id"]] = register
@@ -152,8 +156,24 @@ def _describe_saved_cells(tables: Tables) -> None:
         tables["saved_cells"][register_id] = [[*[*page, None][:4], *form] for page in pages]
 
 
+def _keep_cells_for_waiting_versions(tables: Tables) -> None:
+    """Have a version that has no routes yet inherit the registers that it resizes. It gave them new ids."""
+    routed = {generation["release"] for generation in tables["generations"].values()}
+    for deployment in tables["deployments"].values():
+        serving, target = (tables["releases"].get(str(deployment.get(key))) for key in ("serving", "target"))
+        if not (serving and target) or deployment["target"] in routed:
+            continue
+        if serving["build"].get("counter_epoch", 0) != target["build"].get("counter_epoch", 0):
+            continue  # It was asked to clear them.
+        ids = {(each["name"], each["presets"]): each["id"] for each in _registers_in(serving["build"])}
+        for register in _registers_in(target["build"]):
+            if not register["name"].startswith("tasuki."):
+                register["id"] = ids.get((register["name"], register["presets"]), register["id"])
+
+
 _STEPS_TO_5: list[Callable[[Tables], None]] = [
     _describe_saved_cells,
+    _keep_cells_for_waiting_versions,
     _give_deployments_run_states,
     _rename_what_receipts_discarded,
 ]

@@ -274,8 +274,9 @@ class Schema:
         return None if update.verb is Verb.DELETE else self._check_member(entity, profile)
 
     def _check_row(self, update: Update, entry: TableEntry, table: TableSignature) -> Rejection | None:
-        if table.has_const_entries and not update.sets_only_rates:
-            return Rejection(Code.PERMISSION_DENIED, "the table has const entries")
+        if table.is_const(entry.match, entry.priority) and not update.sets_only_rates:
+            why = "the table has const entries" if table.has_const_entries else "the entry is const"
+            return Rejection(Code.PERMISSION_DENIED, why)
         if (rejection := _check_match(entry, table)) or update.verb is Verb.DELETE:
             return rejection
         if fault := table.fault_in_resources(entry.idle_timeout_ns, entry.meter_config):

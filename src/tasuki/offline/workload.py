@@ -10,7 +10,8 @@ import msgspec
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Fabric, Service, load_fabric, load_service, parse_document
-from tasuki.inputs import name_of
+from tasuki.inputs import inline_deployment, name_of
+from tasuki.p4runtime.p4info import as_described
 
 _SUFFIXES = (".json", ".yaml", ".yml")
 
@@ -105,6 +106,9 @@ def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
         raise InputError(f"deployment.name: {name!r} cannot name a folder of the plan.")
     if (program := _source(document, "program", file.parent)) is None:
         raise InputError("deployment.program is missing.")
+    if document.get("p4info") is not None:
+        keys = msgspec.json.decode(inline_deployment(document, file))
+        program = as_described(msgspec.json.encode(keys["program"]), str(keys["p4info"]))
     return Deployment(name, file, service, program, _source(document, "entries", file.parent))
 
 

@@ -15,12 +15,14 @@ from tasuki.p4.access import (
     writes,
 )
 from tasuki.p4.arrival import counting_own_bytes
+from tasuki.p4.bmv2.annotations import with_initial_entries
 from tasuki.p4.bmv2.dump import dump_program
 from tasuki.p4.bmv2.externs import Externs, load_externs
 from tasuki.p4.bmv2.load import load_program, load_segment
 from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
+from tasuki.p4.bmv2.schema import InitialEntries
 from tasuki.p4.bmv2.source_map import LAST_CHOICE, Excerpt, map_source
 from tasuki.p4.digests import DigestConfig, digest_config_in, digest_row, digest_table
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
@@ -119,8 +121,9 @@ from tasuki.p4.program import (
     Verify,
     is_added,
 )
-from tasuki.p4.replication.envelopes import envelope_bytes, parses_clones_again
+from tasuki.p4.replication.envelopes import drops_later_clones, envelope_bytes, parses_clones_again
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
+from tasuki.p4.replication.requests import LATER_CLONES
 from tasuki.p4.replication.rewriting import SESSION_TRUNCATION
 from tasuki.p4.replication.stash import WHOLE_ENVELOPES
 from tasuki.p4.replication.unused import unused_rows, unused_tables
@@ -190,6 +193,7 @@ __all__ = [
     "INGRESS_SESSIONS",
     "INSTANCE_TYPE",
     "LAST_CHOICE",
+    "LATER_CLONES",
     "MCAST_GRP",
     "MULTICAST_GROUPS",
     "NOTED_LENGTHS",
@@ -241,6 +245,7 @@ __all__ = [
     "Hash",
     "Header",
     "If",
+    "InitialEntries",
     "Interpreter",
     "Key",
     "KeySignature",
@@ -301,6 +306,7 @@ __all__ = [
     "digest_table",
     "direct_rate_match",
     "direct_rate_row",
+    "drops_later_clones",
     "dump_default",
     "dump_entries",
     "dump_entry",
@@ -351,6 +357,7 @@ __all__ = [
     "unused_tables",
     "valid",
     "walk",
+    "with_initial_entries",
     "with_meters_clocks",
     "writes",
 ]

@@ -301,6 +301,8 @@ class Table:
     direct_counter: str | None = None
     direct_meter: DirectMeter | None = None
     has_idle_timeouts: bool = False
+    initial_entries: tuple[Entry, ...] = ()  # rows to start from, which `load_entries` adds to a file's
+    const_rows: frozenset[int] = frozenset()  # the `row_id` of each of those that cannot be changed
     source: str = field(default="", compare=False)  # the file and line, where p4c has noted them
 
     @property

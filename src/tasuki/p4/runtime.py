@@ -18,6 +18,9 @@ from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
 from tasuki.p4.settings import SettingsFile
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 
+_RowKey = tuple[tuple[Match, ...], int]
+"""A match and a priority."""
+
 
 class _Member(msgspec.Struct, forbid_unknown_fields=True):
     action_name: str
@@ -69,6 +72,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         file = EntriesFile() if document is None else decode(document, EntriesFile)
         tables = program.tables()
         grouped: dict[str, list[tuple[int, WrittenRow]]] = defaultdict(list)
+        grouped.update((name, []) for name, table in tables.items() if table.initial_entries)
         names: dict[str, str] = {}
         for number, row in enumerate([*file.table_entries, *_replication_rows(file, program)]):
             if row.table not in names:
@@ -150,7 +154,7 @@ def _read_table(
     signature = signature_of(table, program)
     reader, default = RowReader(signature), None
     rates: dict[int, MeterConfig] = {}
-    entries: dict[tuple[tuple[Match, ...], int], Entry] = {}
+    entries: dict[_RowKey, Entry] = {}
     priorities = table.has_priorities
     for number, row in rows:
         with Place("entry", number):
@@ -169,12 +173,25 @@ def _read_table(
                 raise InputError("an earlier entry has the same match")
             if row.meter_config:
                 rates.setdefault(row_id(entry.match, entry.priority), row.meter_config)
+    if table.initial_entries:
+        entries = _over_initial_entries(entries, table)
     if len(entries) > table.max_size:
         raise InputError(f"it has {len(entries)} entries, and its max_size is {table.max_size}")
     loaded = {table.name: TableEntries(by_precedence(entries.values(), priorities=priorities), default)}
     if rates and signature.rates_table:
         loaded[signature.rates_table] = direct_rate_entries(rates)
     return loaded
+
+
+def _over_initial_entries(given: Mapping[_RowKey, Entry], table: Table) -> dict[_RowKey, Entry]:
+    """Put the program's own rows first. A file's row replaces the one with its key, unless that is const."""
+    initial = {(row.match, row.priority): row for row in table.initial_entries}
+    for key in initial.keys() & given.keys():
+        if row_id(*key) in table.const_rows and given[key] != initial[key]:
+            raise InputError(
+                f"an entry would change a const entry, whose action is {initial[key].calls[0].action!r}"
+            )
+    return {**initial, **given}
 
 
 class RowReader:
@@ -202,7 +219,7 @@ class RowReader:
     def match(self, row: WrittenRow) -> tuple[Match, ...]:
         keys = self._table.keys
         if self._table.has_const_entries:
-            raise InputError("the table has const entries")
+            raise InputError("the table has const entries, unless a `p4info` or the .p4 says otherwise")
         if not keys:
             raise InputError("the table has no key, so only its default action can be set")
         if len(self._key_names) < len(keys):

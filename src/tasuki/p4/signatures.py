@@ -1,9 +1,10 @@
 """What a table looks like to whoever writes its entries: all but where it runs and what its actions do."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
+from tasuki.p4.entries import Match, row_id
 from tasuki.p4.limits import words
 from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
@@ -37,6 +38,14 @@ class TableSignature:
     has_idle_timeouts: bool = False
     rates_table: str | None = None
     """Where the rates of its direct meter are, if that can be given any."""
+    const_rows: tuple[int, ...] = ()
+    """The `row_id` of each row that is const, in a table whose other rows are not."""
+
+    def is_const(self, match: Iterable[Match], priority: int) -> bool:
+        """Say whether a row with this key cannot be written."""
+        return self.has_const_entries or (
+            bool(self.const_rows) and row_id(match, priority) in self.const_rows
+        )
 
     def fault_in_resources(self, idle_timeout_ns: int, meter_config: MeterConfig | None) -> str | None:
         """Say why a row of this table cannot have such a time-out, or such rates."""
@@ -75,4 +84,5 @@ def signature_of(table: Table, program: Program) -> TableSignature:
         has_const_default=table.const_default,
         has_idle_timeouts=table.has_idle_timeouts,
         rates_table=rates_table_of(table),
+        const_rows=tuple(sorted(table.const_rows)),
     )

@@ -4,8 +4,9 @@ A derived one has the names and ids that p4c would have given, unless the source
 """
 
 import base64
+import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from finsy.proto import p4i
 from google.protobuf import json_format, text_format
@@ -43,6 +44,15 @@ def read_p4info(text: str) -> p4i.P4Info:
         raise InputError(f"The deployment's `p4info` cannot be read: {str(error)[:300]}") from None
 
 
+def as_described(program: bytes, p4info: str | None) -> bytes:
+    """Return a program in which only those `entries` are const that its P4Info calls so."""
+    initial = {}
+    for table in read_p4info(p4info).tables if p4info is not None else ():
+        if table.has_initial_entries and not table.is_const_table:
+            initial[table.preamble.name] = p4.InitialEntries(table.size)
+    return p4.with_initial_entries(program, initial)
+
+
 def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p4i.P4Info:
     """Describe a program. Headers named `packet_in` and `packet_out` are taken to be the controller's."""
     info = p4i.P4Info(pkg_info=p4i.PkgInfo(arch="v1model"))
@@ -73,7 +83,8 @@ def _describe_table(
     info: p4i.Table, table: p4.Table, signature: p4.TableSignature, actions: dict[str, p4i.Preamble]
 ) -> None:
     info.size = table.max_size
-    info.is_const_table = info.has_initial_entries = signature.has_const_entries
+    info.is_const_table = signature.has_const_entries
+    info.has_initial_entries = bool(table.const_entries or table.initial_entries)
     if table.has_idle_timeouts:
         info.idle_timeout_behavior = info.NOTIFY_CONTROL
     for number, key in enumerate(signature.keys, 1):
@@ -137,7 +148,8 @@ def _add_meters(info: p4i.P4Info, externs: p4.Externs, tables: dict[str, p4i.Tab
 
 
 def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
-    """Each is a struct. p4c's JSON lacks the names of its members, so they get those of the fields sent."""
+    """Each is a struct. Unless the source gave its members' names, they get those of the fields sent."""
+    copied_from = _sources_of_temporaries(program) if externs.digests else {}
     for name, preamble in _preambles(p4i.P4Ids.DIGEST, externs.digests).items():
         try:
             fields = externs.digest_fields(name, program)
@@ -145,8 +157,44 @@ def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> 
             continue  # It could not be turned on, and the program runs well without it.
         info.digests.add(preamble=preamble).type_spec.struct.name = name
         members = info.type_info.structs[name].members
-        for field in fields:
-            members.add(name=field.name).type_spec.bitstring.bit.bitwidth = program.bits(field)
+        names = externs.digests[name].members
+        if len(names) != len(fields):
+            names = _member_names([copied_from.get(field, field) for field in fields])
+        for member, field in zip(names, fields, strict=True):
+            members.add(name=member).type_spec.bitstring.bit.bitwidth = program.bits(field)
+
+
+def _sources_of_temporaries(program: p4.Program) -> dict[p4.Field, p4.Field]:
+    """p4c copies each value that a digest sends into a temporary."""
+    sources = {}
+    for table in program.tables().values():
+        for each in p4.statements_in(table):
+            if (
+                isinstance(each, p4.Assign)
+                and isinstance(each.value, p4.Field)
+                and _is_temporary(each.target)
+            ):
+                sources[each.target] = each.value
+    return sources
+
+
+def _is_temporary(field: p4.Field) -> bool:
+    return re.fullmatch(r"tmp(_\d+)?", field.name) is not None
+
+
+def _member_names(fields: Sequence[p4.Field]) -> list[str]:
+    """Name each after its field, with its header if two would be alike. Failing that, number it."""
+    names = [field.name.rpartition(".")[2] for field in fields]
+    alike = Counter(names)
+    names = [
+        name if alike[name] == 1 else f"{each.header}_{name}"
+        for name, each in zip(names, fields, strict=True)
+    ]
+    alike = Counter(names)
+    return [
+        name if alike[name] == 1 and not _is_temporary(field) else f"member_{number}"
+        for number, (name, field) in enumerate(zip(names, fields, strict=True), 1)
+    ]
 
 
 def _add_value_sets(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:

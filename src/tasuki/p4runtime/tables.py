@@ -70,6 +70,13 @@ def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
     return tuple(match)
 
 
+def names_a_const_row(table: Table, message: p4r.TableEntry) -> bool:
+    signature = table.signature
+    if message.is_default_action or not signature.const_rows:
+        return signature.has_const_entries and not message.is_default_action
+    return signature.is_const(read_match(table, message), message.priority)
+
+
 def require_priority(table: Table, priority: int) -> None:
     if table.signature.has_priorities and priority < 1:
         raise invalid(f"An entry of table {table.name!r} needs a priority above 0.")
@@ -221,7 +228,8 @@ def write_row(table: Table, row: Row) -> p4r.TableEntry:
             write_call(table, row.call, message.action.action)
         return message
     write_key(table, row, message)
-    message.is_const, message.idle_timeout_ns = table.signature.has_const_entries, row.idle_timeout_ns
+    message.is_const = table.signature.is_const(row.match, row.priority)
+    message.idle_timeout_ns = row.idle_timeout_ns
     if row.member is not None:
         message.action.action_profile_member_id = row.member
     elif row.group is not None:

@@ -278,10 +278,11 @@ def rearrange(
 def lowers_the_mtu(old: Release, build: Build, mtu_bytes: int) -> tuple[Reason, ...]:
     """Say why another split may not replace a release of the same version, if it takes shorter frames.
 
-    Hosts size their frames by what the release takes now, and nothing would tell them.
+    Hosts size their frames by what the release takes now, and nothing would tell them. But a frame that is
+    too big is counted and answered with ICMP, which is better than to be treated wrongly.
     """
     before, after = (chain.tenant_mtu_bytes(mtu_bytes) for chain in (old.chain, build.chain))
-    if after >= before:
+    if after >= before or (old.build.is_outdated and build.was_misread):
         return ()
     remedy = "Lower its hosts' MTU, and apply the deployment again."
     if build.chain.limits_frames(mtu_bytes):

@@ -144,6 +144,8 @@ class Build:
     """Of its counters that have an index."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
+    was_misread: bool = False
+    """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
 
     @property
     def registers(self) -> list[Register]:

@@ -11,8 +11,9 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.fabric import Reason, Refusal
 from tasuki.split.result import Split
+from tasuki.split.verifier import clones_parsed_otherwise
 
-_LEFT_OUT, _STASHED = "clones_left_out", "clones_stashed"
+_LEFT_OUT, _STASHED, _DROPPED = "clones_left_out", "clones_stashed", "later_clones_dropped"
 _PIPELINES = {p4.EGRESS_SESSIONS: "egress", p4.INGRESS_SESSIONS: "ingress"}
 
 
@@ -21,12 +22,17 @@ def split_with_what_fits(
     split_program: Callable[[p4.Program], Split | Refusal],
     previous: Split | None,
     needed: Container[str] = (),
+    *,
+    is_deployed: bool = False,
 ) -> tuple[p4.Program, p4.Entries, Split] | Refusal:
     """`load` is given what to do without: whole envelopes, or tables of sessions.
 
     `previous` must be a split of this very source. What it did without is not tried again, so that a change
     of entries needs no new split. But a session brings back the clones. The tables of sessions that are
     `needed` are never left out: writes have filled them.
+
+    A version that `is_deployed` cannot be refused for clones that cannot be parsed again: it would go on with
+    an earlier compiler's split, which misparses them. It drops and counts those instead.
     """
     program, entries = load(())
     tables = program.tables()
@@ -36,6 +42,9 @@ def split_with_what_fits(
         optional += [name for name in sessions if name not in needed]
     earlier = _warnings_by_subject(previous.warnings if previous else ())
     left_out = {name: earlier[name] for name in optional if name in earlier}
+    if is_deployed or p4.LATER_CLONES in earlier:
+        for misparsing in clones_parsed_otherwise(program):
+            left_out[p4.LATER_CLONES] = _drop_warning(misparsing)
     refusal: Refusal | None = None
     while True:
         last_tried = program
@@ -63,7 +72,12 @@ def tables_left_out(warnings: Iterable[Reason]) -> tuple[str, ...]:
 
 
 def _warnings_by_subject(warnings: Iterable[Reason]) -> dict[str, Reason]:
-    return {each.subjects[0]: each for each in warnings if each.code in (_LEFT_OUT, _STASHED)}
+    return {each.subjects[0]: each for each in warnings if each.code in (_LEFT_OUT, _STASHED, _DROPPED)}
+
+
+def _drop_warning(refusal: Reason) -> Reason:
+    message = f"Its ingress clones of later passes are dropped, and counted as clone_lost. {refusal.message}"
+    return Reason(_DROPPED, message, subjects=(p4.LATER_CLONES,), remedy=refusal.remedy)
 
 
 def _stash_warning(sessions: p4.Table, refusal: Reason) -> Reason:

@@ -12,7 +12,7 @@ Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overl
 ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 MOST_NAMED_TABLES = 3
 
-COMPILER_VERSION = 1
+COMPILER_VERSION = 2
 """Raise it with every change that mends what a segment does. All that is deployed is then split again."""
 
 

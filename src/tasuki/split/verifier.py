@@ -20,7 +20,7 @@ def verify(program: p4.Program) -> Refusal | None:
 
     None is proven: the count is a bound, and may charge for a path that no packet takes.
     """
-    reasons = (*_arrays_in_the_parser(program), *_too_much_work(program), *_clones_parsed_otherwise(program))
+    reasons = (*_arrays_in_the_parser(program), *_too_much_work(program), *clones_parsed_otherwise(program))
     return Refusal(reasons) if reasons else None
 
 
@@ -63,7 +63,7 @@ def _arrays_in_the_parser(program: p4.Program) -> Iterator[Reason]:
         )
 
 
-def _clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
+def clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
     """An ingress clone takes the headers of the pass that made it, and simple_switch would parse it anew.
 
     It would do so with the port by which the packet first came, and without what a later pass has preserved.
@@ -71,7 +71,7 @@ def _clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
     the deparser cannot rebuild the frame that came.
     """
     sessions = program.tables().get(p4.INGRESS_SESSIONS)
-    if sessions is None or p4.parses_clones_again(program):
+    if sessions is None or p4.parses_clones_again(program) or p4.drops_later_clones(program):
         return
     differing: set[p4.Field] = set()
     own_states = []

@@ -24,7 +24,7 @@ from tasuki.client.changes import Change
 _MEANINGS = {
     "program": "the program's own verdict",
     "too_many_passes": "it needed more passes through the program than max_passes allows",
-    "clone_lost": "a clone's values were overwritten in their stash, or lost in a crash",
+    "clone_lost": "a clone's values were lost from their stash, or it could not be parsed again",
     "no_such_port": "the program chose a port that the deployment lacks",
     "too_big": "longer than the tenant's MTU",
     "no_path": "no path with all the program's segments was left",

@@ -208,7 +208,7 @@ async def get_pipeline(switch: Switch, call: Call) -> None:
         p4info = framing.as_field(p4r.ForwardingPipelineConfig, "p4info", config.pipeline.p4info)
     if request.response_type in (_Get.ALL, _Get.DEVICE_CONFIG_AND_COOKIE):
         body = await switch.leader.blobs.get(switch.document(version))
-        reading = partial(program_in, switch.found.name, body)
+        reading = partial(program_in, body)
         shown.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
     encoded = p4info + shown.SerializeToString()
     await calls.send_answer(

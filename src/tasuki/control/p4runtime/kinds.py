@@ -100,7 +100,7 @@ class Reader:
 def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -> Plan:
     table = by_id(pipeline.tables, message.table_id, "table")
     sets_count = verb is not Verb.DELETE and message.HasField("counter_data")
-    is_const = table.signature.has_const_entries and not message.is_default_action
+    is_const = tables.names_a_const_row(table, message)
     if is_const and sets_count and verb is Verb.MODIFY and not message.HasField("action"):
         return _plan_count(table, message, message.counter_data)
     if (

@@ -120,6 +120,7 @@ class _Writer:
         }
 
     def _table(self, table: Table) -> Json:
+        source_keys = table.keys
         if table.const_entries:
             table = replace(table, keys=tuple(map(self._const_key, table.keys)))
         ids = self._action_ids(table)
@@ -141,6 +142,9 @@ class _Writer:
             "next_tables": next_tables,
             "base_default_next": table.next_after(table.default.action if table.default else None, hit=False),
         }
+        for key, source_key, written_key in zip(table.keys, source_keys, written["key"], strict=True):
+            if key != source_key:
+                written_key["is_prefix"] = True
         if table.has_idle_timeouts:
             written["support_timeout"] = True
         if table.selector:

@@ -46,7 +46,8 @@ def load_program(
 
     `entries` gives the `Settings`, which say what is to be rewritten.
     `without` names tables of clone sessions to leave out, as if they would always be empty. It may also
-    have `WHOLE_ENVELOPES`. Only one that `is_new` is refused for reserved names that are in nothing's way.
+    have `WHOLE_ENVELOPES` and `LATER_CLONES`. Only one that `is_new` is refused for reserved names that are
+    in nothing's way.
     """
     settings = read_settings(entries)
     with Place("program"), naming_the_architecture(document):

@@ -9,7 +9,7 @@ from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.jumps import read_body
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.primitives import writable
-from tasuki.p4.entries import Call, Entry, Masked, Match, Range, by_precedence
+from tasuki.p4.entries import Call, Entry, Masked, Match, Range, by_precedence, row_id
 from tasuki.p4.expressions import VALID
 from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
 from tasuki.p4.limits import MAX_ACTIONS, words
@@ -107,7 +107,9 @@ class PipelineReader:
             actions=tuple(actions.values()),
             default=default,
             next=_next(raw, [action.name for action in actions.values()], has_default=default is not None),
-            max_size=max(raw.max_size or 0, len(raw.entries)),
+            max_size=max(
+                raw.max_size or 0, len(raw.entries), raw.initial_entries.size if raw.initial_entries else 0
+            ),
             const_default=bool(raw.default_entry and raw.default_entry.action_const),
             source=source_line(raw.source_info),
             selector=self._selector(raw, profiles),
@@ -117,10 +119,11 @@ class PipelineReader:
         )
         if table.selector and (raw.entries or table.const_default):
             raise InputError("a table with a selector can have neither const entries nor a const default")
+        rows = self._own_rows(raw.entries, table, actions)
         return (
-            replace(table, const_entries=self._const_entries(raw.entries, table, actions))
-            if raw.entries
-            else table
+            _with_initial_rows(table, rows, raw.initial_entries)
+            if raw.initial_entries
+            else _with_const_rows(table, rows)
         )
 
     def _key(self, raw: schema.Key) -> Key:
@@ -130,7 +133,7 @@ class PipelineReader:
             raise UnsupportedError(f"matching on the varbit {field} is not supported")
         name = raw.name or (raw.target if isinstance(raw.target, str) else str(field))
         mask = None if raw.mask is None else hexadecimal(raw.mask) % (1 << kind.bits)
-        return Key(name, field, _KINDS[raw.match_type], mask)
+        return Key(name, field, "lpm" if raw.is_prefix else _KINDS[raw.match_type], mask)
 
     def _selector(self, raw: schema.Table, profiles: Mapping[str, schema.Profile]) -> Calculation | None:
         """A profile without a selector only shares action data, which no packet can tell."""
@@ -153,12 +156,12 @@ class PipelineReader:
         target = self._scope.field(find(self._direct_meters, name, "direct meter").result_target)
         return DirectMeter(name, writable(target, self._scope))
 
-    def _const_entries(
+    def _own_rows(
         self, raw: Sequence[schema.Entry], table: Table, actions: Mapping[int, Action]
-    ) -> tuple[Entry, ...]:
-        """In the JSON the lower priority wins. In the model the higher does, as in P4Runtime."""
+    ) -> list[Entry]:
+        """Return the program's `entries`, the winner first. In the JSON the lower priority wins."""
         self._scope.spend(len(raw) * sum(words(self._scope.type_of(key.field).bits) for key in table.keys))
-        rows: dict[tuple[Match, ...], Call] = {}
+        rows = []
         for number, entry in sorted(enumerate(raw), key=lambda pair: pair[1].priority):
             with Place("const entry", number):
                 if len(entry.match_key) != len(table.keys) or not table.keys:
@@ -169,13 +172,40 @@ class PipelineReader:
                     _const_match(given, key, self._scope.type_of(key.field).bits)
                     for given, key in zip(entry.match_key, table.keys, strict=True)
                 )
-                rows.setdefault(match, _call(entry.action_entry, actions))
-        priorities = table.has_priorities
-        entries = (
-            Entry(m, (call,), len(rows) - rank if priorities else 0)
-            for rank, (m, call) in enumerate(rows.items())
-        )
-        return by_precedence(entries, priorities=priorities)
+                rows.append(Entry(match, (_call(entry.action_entry, actions),)))
+        return rows
+
+
+def _with_const_rows(table: Table, rows: Sequence[Entry]) -> Table:
+    """In the model the higher priority wins, as in P4Runtime."""
+    distinct: dict[tuple[Match, ...], Entry] = {}
+    for row in rows:
+        distinct.setdefault(row.match, row)
+    has_priorities = table.has_priorities
+    ranked = (
+        replace(row, priority=len(distinct) - rank if has_priorities else 0)
+        for rank, row in enumerate(distinct.values())
+    )
+    return replace(table, const_entries=by_precedence(ranked, priorities=has_priorities))
+
+
+def _with_initial_rows(table: Table, rows: Sequence[Entry], given: schema.InitialEntries) -> Table:
+    """Rows that have no priorities of their own count down to 1, as in the language.
+
+    So do those whose priorities rise, which is what p4c gives where the smallest wins.
+    """
+    priorities = given.priorities
+    if not table.has_priorities:
+        priorities = [0] * len(rows)
+    elif len(priorities) != len(rows) or priorities != sorted(priorities, reverse=True):
+        priorities = list(range(len(rows), 0, -1))
+    distinct: dict[int, Entry] = {}
+    const_positions, const_rows = set(given.const), []
+    for position, (row, priority) in enumerate(zip(rows, priorities, strict=True)):
+        number = row_id(row.match, priority)
+        distinct.setdefault(number, Entry(row.match, (table.as_shown(row.calls[0]),), priority))
+        const_rows += [number] * (position in const_positions)
+    return replace(table, initial_entries=tuple(distinct.values()), const_rows=frozenset(const_rows))
 
 
 def source_line(info: schema.SourceInfo | None) -> str:
@@ -202,17 +232,20 @@ def _call(raw: schema.Call, actions: Mapping[int, Action]) -> Call:
 
 
 def _const_match(raw: schema.Match, key: Key, bits: int) -> Match:
-    if _KINDS.get(raw.match_type) != key.kind:
+    is_a_masked_prefix = (raw.match_type, key.kind) == ("ternary", "lpm")
+    if _KINDS.get(raw.match_type) != key.kind and not is_a_masked_prefix:
         raise InputError(f"key {key.name!r} is {key.kind}, and not {shown(raw.match_type)}")
     ones = (1 << bits) - 1
     visible = ones if key.mask is None else key.mask
     if key.kind == "range":
         return Range(hexadecimal(raw.start) & visible, max(0, min(hexadecimal(raw.end), ones)))
     mask = ones
-    if key.kind == "ternary" and raw.mask is not None:
+    if raw.match_type == "lpm":  # simple_switch wrongly counts it from the top of the key's first byte.
+        mask &= -1 << max(0, bits - raw.prefix_length)
+    elif key.kind != "exact" and raw.mask is not None:
         mask &= hexadecimal(raw.mask)
-    elif key.kind == "lpm":  # simple_switch counts a const entry's prefix from the top of the first byte
-        mask &= -1 << max(0, -(-bits // 8) * 8 - raw.prefix_length)
+    if is_a_masked_prefix and mask != ones & -1 << bits - mask.bit_count():
+        raise InputError(f"key {key.name!r} is lpm, and {mask:#x} is no prefix")
     value = int(raw.key) if isinstance(raw.key, bool) else hexadecimal(raw.key)
     return Masked(value & mask & visible, mask)
 

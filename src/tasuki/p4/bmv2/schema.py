@@ -128,6 +128,8 @@ class Key(Struct):
     target: tuple[str, str] | str  # msgspec 0.23 crashes on a union of a tuple and a constrained str
     name: Name | None = None
     mask: str | None = None
+    is_prefix: bool = False
+    """Only in what Tasuki writes: an lpm key that is written as ternary, for simple_switch's sake."""
 
 
 class Call(Struct):
@@ -151,6 +153,17 @@ class Entry(Struct):
     priority: int = 0
 
 
+class InitialEntries(Struct):
+    """Says that a table's `entries` are not const, but for those at the `const` positions.
+
+    p4c does not write it: see `annotations.py`. `priorities` are P4Runtime's, where they are known.
+    """
+
+    size: Size
+    priorities: list[Size] = []
+    const: list[Size] = []
+
+
 class SourceInfo(Struct):
     filename: str = ""
     line: int = 0
@@ -167,6 +180,7 @@ class Table(Struct):
     base_default_next: Name | None = None
     default_entry: Call | None = None
     entries: list[Entry] = []
+    initial_entries: InitialEntries | None = None
     action_profile: Name | None = None
     selector: Calculation | None = None
     with_counters: bool = False
@@ -211,6 +225,8 @@ class LearnList(Struct):
     id: int
     name: Name
     elements: list[Operand] = []
+    members: list[Name] = []
+    """The names of its elements in the source. p4c does not write them: see `annotations.py`."""
 
 
 class Declared(Struct):

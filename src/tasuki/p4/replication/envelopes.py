@@ -213,6 +213,12 @@ def parses_clones_again(program: Program) -> bool:
     return own is not None and FIRST_PORT.name in own.fields
 
 
+def drops_later_clones(program: Program) -> bool:
+    """Say whether it was loaded without `LATER_CLONES`."""
+    own = program.headers.get(IS_LATER_PASS.header)
+    return own is not None and IS_LATER_PASS.name in own.fields and not parses_clones_again(program)
+
+
 def check_frame_can_be_rebuilt(program: Program) -> None:
     """Refuse to resubmit unless deparsing a packet that has only been parsed gives the frame as it came."""
     # A header that is emitted twice has no place, so the parser may not extract it.

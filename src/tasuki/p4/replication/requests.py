@@ -25,7 +25,13 @@ SESSION_BITS = 15
 FIRST_PORT = Field(COPY, "first_port")
 """The port by which a packet's first pass came. A program has it only if its clones are parsed again."""
 IS_LATER_PASS = Field(COPY, "is_later_pass")
-"""In such a program: this is one of the passes that `max_passes` counts, and not the first."""
+"""This is one of the passes that `max_passes` counts, and not the first.
+
+A program has it if its clones are parsed again, or if it is loaded without `LATER_CLONES`.
+"""
+
+LATER_CLONES = f"{ADDED_PREFIX}later_clones"
+"""A program loaded without these loses the ingress clones of later passes, counted as `clone_lost`."""
 
 
 class Instance(enum.IntEnum):

@@ -49,6 +49,7 @@ from tasuki.p4.replication.requests import (
     COPY,
     FIRST_PORT,
     IS_LATER_PASS,
+    LATER_CLONES,
     RECIRCULATE,
     RESUBMIT,
     SESSION,
@@ -149,6 +150,9 @@ class _Rewriter:
 
         self._added_headers: dict[str, Header] = {}
         self._spare_fields: dict[str, FieldType] = {}
+        self._drops_later_clones = LATER_CLONES in without and bool(self._ingress_clones)
+        if self._drops_later_clones:
+            self._spare_fields[IS_LATER_PASS.name] = FieldType(1)
         if self._minds_drop_port:
             self._spare_fields[_IS_FOR_DROP_PORT.name] = FieldType(1)
         with Place("at", source_of_request(CLONE, egress)):
@@ -183,6 +187,10 @@ class _Rewriter:
             checksums=checksums,
             aliases={**program.aliases, MCAST_GRP: _NO_GROUP},
         )
+
+    @property
+    def _tells_later_clones_apart(self) -> bool:
+        return self._parses_clones or self._drops_later_clones
 
     # What each way keeps
 
@@ -276,7 +284,7 @@ class _Rewriter:
             came_this_way = valid(self._envelopes.incoming(way))
             if way.instance in (Instance.EGRESS_CLONE, Instance.UNPARSED_CLONE):
                 start = editor.branch(came_this_way, self._receive_clone(editor, way), start)
-            if self._parses_clones and way.instance is not Instance.UNPARSED_CLONE:
+            if self._tells_later_clones_apart and way.instance is not Instance.UNPARSED_CLONE:
                 start = editor.do_if(came_this_way, [Assign(IS_LATER_PASS, Const(1))], start)
         if self._parses_clones:
             idling = editor.do(self._passing_egress_by(Instance.IDLE), None)
@@ -321,7 +329,7 @@ class _Rewriter:
         body: list[Statement] = [Assign(self._spare("kept", field), field) for field in all_preserved]
         body += [restoring for _, restoring in self._notes()]
         afresh = [*self._forgetting_metadata(), *self._addressing_clone(Instance.INGRESS_CLONE)]
-        if self._parses_clones:
+        if self._tells_later_clones_apart:
             to_be_parsed = editor.do(self._passing_egress_by(Instance.UNPARSED_CLONE), None)
             start = editor.do(body, editor.branch(IS_LATER_PASS, to_be_parsed, editor.do(afresh, start)))
         else:
@@ -409,11 +417,13 @@ class _Rewriter:
             start = editor.branch(_is(Instance.UNPARSED_CLONE), self._pack_unparsed_clone(editor), start)
             going_on = [Assign(_SKIPS_CHECKSUMS, Const(1)), *self._envelopes.turn(is_idle=_ZERO)]
             start = editor.branch(_is(Instance.IDLE), editor.do(going_on, None), start)
+        elif self._drops_later_clones:
+            start = editor.branch(_is(Instance.UNPARSED_CLONE), self._give_up_clone(editor), start)
         return editor.finish(start)
 
     def _give_up_clone(self, editor: PipelineEditor) -> str | None:
         """Ask for another pass with an empty frame, as no other packet can. A drop would be the program's."""
-        way = self._egress_clone_way(self._egress_clones[0])
+        way = self._egress_clone_way(self._egress_clones[0]) if self._stash else self._envelopes.ways[0]
         return editor.do([self._envelopes.mark(way), Truncate(_ZERO)], None)
 
     def _pack_unparsed_clone(self, editor: PipelineEditor) -> str | None:

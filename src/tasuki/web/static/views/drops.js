@@ -12,7 +12,7 @@ const MEANINGS = new Map(
   Object.entries({
     program: "The program's own verdict. No fault of the fabric.",
     too_many_passes: "It needed more passes through the program than max_passes allows.",
-    clone_lost: "A clone's values were overwritten in their stash, or lost in a crash.",
+    clone_lost: "A clone's values were lost from their stash, or it could not be parsed again.",
     no_such_port: "The program chose a port that the deployment lacks.",
     too_big: "Longer than the tenant's MTU.",
     no_path: "No path with all the program's segments was left.",

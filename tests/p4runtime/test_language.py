@@ -1,0 +1,98 @@
+"""Where the language and simple_switch differ, a running deployment follows the language."""
+
+import json
+
+import pytest
+from finsy.proto import p4r
+
+from tasuki import p4
+from tasuki.client.changes import changes_from_live
+from tasuki.errors import InputError, TasukiError
+from tasuki.p4c import compile_p4, has_p4c
+from tests.support import language
+from tests.support.language import IDS, KEYS, frame, kind_row, marks_in
+from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set, document, number
+
+needs_p4c = pytest.mark.skipif(not has_p4c(), reason="needs p4c-bm2-ss on PATH")
+
+
+def marks(switch, label: int = 0, kind: int = 0) -> language.Marks:
+    switch.send(frame(label, kind))
+    return marks_in(switch.delivered())
+
+
+def kind(value: int, mark: int, **fields) -> p4r.TableEntry:
+    match = [{"field_id": 1, "exact": {"value": number(value)}}]
+    call = {"action_id": IDS["by_kind"], "params": [{"param_id": 1, "value": number(mark)}]}
+    return p4r.TableEntry(table_id=IDS["kinds"], match=match, action={"action": call}, **fields)
+
+
+def test_a_const_prefix_on_a_key_that_is_not_whole_bytes_has_its_written_length(new_switch):
+    switch = new_switch(**KEYS)
+    wanted = {0x12345: 1, 0x12445: 0, 0x45678: 2, 0x45679: 3, 0x4567A: 0}
+    assert {label: marks(switch, label).by_prefix for label in wanted} == wanted
+    counted = switch.primary().read(p4r.DirectCounterEntry(table_entry={"table_id": IDS["prefixes"]}))
+    found = [(each.table_entry.match[0].lpm.prefix_len, each.data.packet_count) for each in counted]
+    assert sorted(found) == [(12, 1), (20, 1), (20, 1)]
+
+
+def test_entries_that_are_not_const_can_be_changed_deleted_and_added_to(new_switch):
+    switch = new_switch(**KEYS)
+    controller = switch.primary()
+    assert controller.read(p4r.TableEntry(table_id=IDS["kinds"])) == [kind(1, 1), kind(2, 2)]
+    updates = (MODIFY, kind(1, 9)), (DELETE, kind(2, 2)), *((INSERT, kind(n, n)) for n in (3, 4, 5, 6))
+    assert controller.write(*updates) == ["OK"] * 5 + ["RESOURCE_EXHAUSTED"]
+    assert [marks(switch, kind=n).by_kind for n in range(1, 7)] == [9, 0, 3, 4, 5, 0]
+
+    config = {"p4info": language.P4INFO, "p4_device_config": language.PROGRAM}
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT, **config)
+    assert [marks(switch, kind=n).by_kind for n in range(1, 4)] == [9, 0, 3]
+    controller.set_pipeline(Set.VERIFY_AND_COMMIT, **config)
+    assert [marks(switch, kind=n).by_kind for n in range(1, 4)] == [1, 2, 0]
+    assert controller.get_pipeline().p4_device_config == language.PROGRAM
+
+
+def test_a_file_adds_to_them_and_replaces_those_with_its_keys(new_switch):
+    switch, entries = new_switch(**KEYS), {"table_entries": [kind_row(1, 8), kind_row(7, 7)]}
+    planned = changes_from_live(switch.rig.client, switch.name, document(switch.vni, entries=entries, **KEYS))
+    assert "1 added, 1 changed; 3 in all" in [change.detail for change in planned]
+    switch.deploy(entries=entries, **KEYS)
+    assert [marks(switch, kind=n).by_kind for n in (1, 2, 7)] == [8, 2, 7]
+
+
+def test_without_a_p4info_or_the_source_all_entries_are_taken_to_be_const():
+    with pytest.raises(InputError, match="unless a `p4info` or"):
+        p4.load_entries({"table_entries": [kind_row(7, 7)]}, p4.load_program(language.PROGRAM))
+
+
+@needs_p4c
+def test_from_the_source_single_entries_are_const_and_priorities_are_as_written(new_switch):
+    switch = new_switch(program=compile_p4(language.SOURCE), p4info=None)
+    controller, client = switch.primary(), switch.rig.client
+    assert controller.read(p4r.TableEntry(table_id=IDS["kinds"])) == [kind(1, 1), kind(2, 2, is_const=True)]
+    updates = (DELETE, kind(1, 1)), (MODIFY, kind(2, 9)), (DELETE, kind(2, 2))
+    assert controller.write(*updates) == ["OK", "PERMISSION_DENIED", "PERMISSION_DENIED"]
+    with pytest.raises(TasukiError, match="const"):
+        switch.deploy(
+            program=compile_p4(language.SOURCE), p4info=None, entries={"table_entries": [kind_row(2, 9)]}
+        )
+
+    between = {"table": "ingress.priorities", "priority": 20, "action_name": "ingress.by_priority"}
+    client.write(switch.name, insert=[between | {"action_params": {"mark": 2}}])
+    assert [marks(switch, kind=n).by_priority for n in (3, 1)] == [3, 2]
+    described = {each.preamble.alias: each for each in controller.get_pipeline().p4info.tables}["kinds"]
+    assert (described.size, described.is_const_table, described.has_initial_entries) == (4, False, True)
+
+
+@pytest.mark.parametrize(
+    ("program", "names"),
+    [
+        (lambda: json.loads(language.PROGRAM), ["label", "vrf", "member_3"]),
+        pytest.param(
+            lambda: compile_p4(language.SOURCE), ["seen_label", "seen_vrf", "one_more"], marks=needs_p4c
+        ),
+    ],
+)
+def test_a_derived_p4info_names_a_digests_members_as_well_as_can_be_known(new_switch, program, names):
+    derived = new_switch(program=program(), p4info=None).primary().get_pipeline().p4info
+    assert [member.name for member in derived.type_info.structs["sighting_t"].members] == names
