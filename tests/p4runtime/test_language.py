@@ -1,6 +1,7 @@
 """Where the language and simple_switch differ, a running deployment follows the language."""
 
 import json
+import signal
 
 import pytest
 from finsy.proto import p4r
@@ -12,6 +13,7 @@ from tasuki.p4c import compile_p4, has_p4c
 from tests.support import language
 from tests.support.language import IDS, KEYS, frame, kind_row, marks_in
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set, document, number
+from tests.support.waiting import eventually
 
 needs_p4c = pytest.mark.skipif(not has_p4c(), reason="needs p4c-bm2-ss on PATH")
 
@@ -96,3 +98,78 @@ def test_from_the_source_single_entries_are_const_and_priorities_are_as_written(
 def test_a_derived_p4info_names_a_digests_members_as_well_as_can_be_known(new_switch, program, names):
     derived = new_switch(program=program(), p4info=None).primary().get_pipeline().p4info
     assert [member.name for member in derived.type_info.structs["sighting_t"].members] == names
+
+
+def test_members_keep_their_derived_names_if_p4c_renumbers_its_temporaries(new_switch):
+    renumbered = json.loads(language.PROGRAM.replace(b'"tmp_', b'"tmp_9'))
+    programs = {"one": json.loads(language.PROGRAM), "other": renumbered}
+    switches = (new_switch(name, program=program, p4info=None) for name, program in programs.items())
+    one, other = (each.primary().get_pipeline().p4info for each in switches)
+    assert one.type_info == other.type_info
+
+
+def in_vrf(kind_of_frame: int, vrf: bytes) -> p4r.TableEntry:
+    match = [{"field_id": 1, "exact": {"value": number(kind_of_frame)}}]
+    call = {"action_id": IDS["set_vrf"], "params": [{"param_id": 1, "value": vrf}]}
+    return p4r.TableEntry(table_id=IDS["vrfs"], match=match, priority=1, action={"action": call})
+
+
+def route(vrf: bytes, mark: int, port: bytes = b"2") -> p4r.TableEntry:
+    params = [{"param_id": 1, "value": number(mark)}, {"param_id": 2, "value": port}]
+    call = {"action_id": IDS["by_vrf"], "params": params}
+    match = [{"field_id": 1, "exact": {"value": vrf}}]
+    return p4r.TableEntry(table_id=IDS["routes"], match=match, action={"action": call})
+
+
+def routes(controller, **filters) -> list[p4r.TableEntry]:
+    found = controller.read(p4r.TableEntry(table_id=IDS["routes"], **filters))
+    return sorted(found, key=lambda each: each.match[0].exact.value)
+
+
+def test_a_string_means_the_same_in_every_table_and_is_read_back_after_a_new_leader(new_switch):
+    switch = new_switch(**KEYS)
+    rows = route(b"blue", 1), route(b"red", 2), in_vrf(8, b"red"), in_vrf(9, b"blue")
+    assert switch.primary().write(*((INSERT, row) for row in rows)) == ["OK"] * 4
+    assert [marks(switch, kind=n).by_vrf for n in (8, 9, 10)] == [2, 1, 0]
+
+    status = switch.rig.client.cluster()
+    switch.rig.cluster.signal(signal.SIGKILL, status.leader)
+    eventually(lambda: switch.rig.client.cluster().epoch > status.epoch)
+    controller = switch.controller()
+    assert controller.bid(11).status.code == 0
+    assert routes(controller) == [route(b"blue", 1), route(b"red", 2)]
+    assert routes(controller, match=route(b"red", 2).match) == [route(b"red", 2)]
+    assert routes(controller, match=route(b"green", 2).match) == []
+    updates = (DELETE, route(b"green", 1)), (MODIFY, route(b"red", 3)), (INSERT, route(b"", 1))
+    assert controller.write(*updates) == ["NOT_FOUND", "OK", "INVALID_ARGUMENT"]
+    assert marks(switch, kind=8).by_vrf == 3
+
+
+def test_a_types_numbers_are_freed_only_once_no_entry_has_them(new_switch):
+    switch = new_switch(**KEYS)
+    controller = switch.primary()
+    rows = route(b"a", 1), route(b"b", 2), in_vrf(8, b"c"), route(b"d", 4)
+    assert controller.write(*((INSERT, row) for row in rows)) == ["OK"] * 3 + ["RESOURCE_EXHAUSTED"]
+    assert controller.write((INSERT, route(b"3", 9))) == ["RESOURCE_EXHAUSTED"]
+    for turn in range(5):
+        assert controller.write((MODIFY, route(b"a", turn)), (DELETE, routes(controller)[1])) == ["OK"] * 2
+        assert controller.write((INSERT, route(b"b%d" % turn, 7))) == ["OK"]
+        assert routes(controller) == [route(b"a", turn), route(b"b%d" % turn, 7)]
+        assert marks(switch, kind=8).by_vrf == 0
+
+
+def test_packets_and_digests_have_strings_and_the_programs_widths(new_switch):
+    switch = new_switch(**KEYS)
+    controller = switch.primary()
+    sightings = p4r.DigestEntry(digest_id=IDS["sighting_t"], config={"max_list_size": 1})
+    rows = route(b"blue", 1, port=b"255"), in_vrf(8, b"blue"), sightings
+    assert controller.write(*((INSERT, row) for row in rows)) == ["OK"] * 3
+    switch.send(frame(kind=8))
+    heard = {each.WhichOneof("update"): each for each in (controller.receive(), controller.receive())}
+    assert [each.value for each in heard["packet"].packet.metadata] == [b"1", b"\5"]
+    assert marks_in(heard["packet"].packet.payload).by_vrf == 1
+    assert heard["digest"].digest.data[0].struct.members[1].bitstring == b"blue"
+
+    metadata = [{"metadata_id": 1, "value": b"2"}, {"metadata_id": 2, "value": b"\x44"}]
+    controller.send(packet={"payload": frame(), "metadata": metadata})
+    assert marks_in(switch.delivered()).by_kind == 0x44

@@ -50,9 +50,9 @@ def test_many_digests_hold_no_more_between_them_than_one():
     assert sent(lists, config, 0, A, C) == {2: [A, C]}
 
 
-def test_a_digest_keeps_its_layout_if_only_p4cs_temporaries_are_renumbered():
+def test_a_digest_has_another_layout_if_its_members_have_other_names():
     def layout(member: str) -> str:
         types = p4t.P4TypeInfo(structs={"d_t": {"members": [{"name": member}]}})
         return Digest.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), types, ()).layout
 
-    assert layout("tmp_5") == layout("tmp_8") != layout("port") != layout("address")
+    assert layout("port") == layout("port") != layout("address")

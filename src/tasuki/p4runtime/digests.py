@@ -1,9 +1,7 @@
 """Digests as a controller sees them: their types, and the lists in which they are sent and acknowledged."""
 
-import copy
 import itertools
 import math
-import re
 from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -20,7 +18,6 @@ Values = tuple[bytes, ...]
 _LONGEST_LIST = 1000
 _MOST_UNACKNOWLEDGED = 1 << 16
 _NANOSECOND_S = 1e-9
-_TEMPORARY = re.compile(r"tmp(_\d+)?")
 _MEMBERS_OF_A_USUAL_DIGEST, _BYTES_OF_A_USUAL_DIGEST = 8, 256
 
 
@@ -50,11 +47,9 @@ class Digest:
     @classmethod
     def of(cls, info: p4i.Digest, types: p4t.P4TypeInfo, tables: Container[str]) -> "Digest":
         spec, table = info.type_spec, p4.digest_table(info.preamble.name)
-        members: Sequence[p4t.P4DataTypeSpec] = spec.tuple.members or [spec]
-        layout = spec.SerializeToString()
+        members, layout = members_of(spec, types), spec.SerializeToString()
         if spec.HasField("struct") and spec.struct.name in types.structs:
-            layout = _without_temporaries(types.structs[spec.struct.name]).SerializeToString()
-            members = [member.type_spec for member in types.structs[spec.struct.name].members]
+            layout = types.structs[spec.struct.name].SerializeToString()
         return cls(
             info.preamble.id,
             info.preamble.name,
@@ -95,13 +90,11 @@ class Digest:
         return p4d.P4Data(bitstring=to_bytes(value))
 
 
-def _without_temporaries(struct: p4t.P4StructTypeSpec) -> p4t.P4StructTypeSpec:
-    """A derived P4Info may name members after p4c's temporaries, which any edit can renumber."""
-    bare = copy.copy(struct)
-    for member in bare.members:
-        if _TEMPORARY.fullmatch(member.name):
-            member.name = ""
-    return bare
+def members_of(spec: p4t.P4DataTypeSpec, types: p4t.P4TypeInfo) -> Sequence[p4t.P4DataTypeSpec]:
+    """Return the types of the values that a digest of this type sends."""
+    if spec.HasField("struct") and spec.struct.name in types.structs:
+        return [member.type_spec for member in types.structs[spec.struct.name].members]
+    return spec.tuple.members or [spec]
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:

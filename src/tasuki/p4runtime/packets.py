@@ -1,9 +1,9 @@
 """Packet-in and packet-out. To the program, their metadata is a header in front of the frame."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from finsy.proto import p4i, p4r
+from finsy.proto import p4r
 
 from tasuki.errors import InputError
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
@@ -19,11 +19,12 @@ class ControllerHeader:
     bits: Mapping[int, int]
 
     @classmethod
-    def of(cls, described: p4i.ControllerPacketMetadata | None) -> "ControllerHeader":
-        bits = {field.id: field.bitwidth for field in described.metadata} if described else {}
+    def of(cls, widths: Sequence[tuple[int, int]]) -> "ControllerHeader":
+        """It is given the id and the width of each field."""
+        bits = dict(widths)
         if min(bits.values(), default=0) < 0 or sum(bits.values()) > _MOST_HEADER_BITS:
             raise InputError(f"a controller's header has from 0 to {_MOST_HEADER_BITS} bits")
-        if described and len(described.metadata) > MOST_FIELDS:
+        if len(widths) > MOST_FIELDS:
             raise InputError(f"a controller's header has {MOST_FIELDS} fields at most")
         return cls(bits)
 

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TypeVar
 
@@ -16,6 +16,8 @@ from tasuki.p4.settings import Member
 from tasuki.p4runtime.digests import Digest
 from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
+from tasuki.p4runtime.strings import StringFields
+from tasuki.p4runtime.translated import header_widths, string_fields
 from tasuki.p4runtime.values import invalid
 
 Thing = TypeVar("Thing")
@@ -153,6 +155,7 @@ class Pipeline:
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
     """The names of those that hold its groups and sessions, whether or not it uses them."""
+    strings: StringFields = field(default_factory=StringFields)
 
 
 def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:
@@ -204,6 +207,7 @@ def _bind(
         if bound.profile_id and bound.profile_id not in profiles:
             raise InputError(f"table {bound.name!r} names an action profile that is not there")
     headers = {header.preamble.name: header for header in info.controller_packet_metadata}
+    widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
     return Pipeline(
         p4info=info.SerializeToString(),
         tables=tables,
@@ -220,9 +224,10 @@ def _bind(
             for each in info.value_sets
             if each.preamble.name in externs.value_sets
         },
-        packet_in=ControllerHeader.of(headers.get(PACKET_IN)),
-        packet_out=ControllerHeader.of(headers.get(PACKET_OUT)),
+        packet_in=ControllerHeader.of(widths.get(PACKET_IN, ())),
+        packet_out=ControllerHeader.of(widths.get(PACKET_OUT, ())),
         fan_out_tables=tuple(name for name in p4.FAN_OUT_TABLES if name in schema.tables),
+        strings=string_fields(info, schema, widths),
     )
 
 
@@ -239,11 +244,11 @@ def _bind_fields(table: p4i.Table, signature: p4.TableSignature) -> tuple[MatchF
     if len(table.match_fields) != len(signature.keys):
         raise InputError(f"table {signature.name!r} has {len(signature.keys)} keys")
     fields = []
-    for field, key in zip(table.match_fields, signature.keys, strict=True):
-        written_as, matched_as = _MATCH_TYPES.get(field.match_type, ("", ""))
+    for described, key in zip(table.match_fields, signature.keys, strict=True):
+        written_as, matched_as = _MATCH_TYPES.get(described.match_type, ("", ""))
         if matched_as != key.kind:
             raise InputError(f"key {key.name!r} of table {signature.name!r} is matched as {key.kind}")
-        fields.append(MatchField(field.id, field.name, written_as, key.bits))
+        fields.append(MatchField(described.id, described.name, written_as, key.bits))
     return tuple(fields)
 
 
@@ -289,7 +294,7 @@ def _bind_value_set(
 ) -> ValueSet:
     name = info.preamble.name
     field_bits, key_bits = (
-        {field.id: field.bitwidth for field in info.match},
+        {each.id: each.bitwidth for each in info.match},
         externs.key_widths(name, program),
     )
     if sum(field_bits.values()) != sum(key_bits) or min(field_bits.values(), default=0) < 0:

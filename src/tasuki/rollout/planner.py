@@ -239,6 +239,7 @@ def _forget(situation: Situation) -> None:
         for generation in remaining:
             del state.generations[generation.number]
         state.totals.pop(deployment.id, None)
+        state.strings.pop(deployment.id, None)
         generations.forget_saved_cells(state, deployment)
         state.versions = {key: v for key, v in state.versions.items() if v.deployment != deployment.id}
         situation.memory.routes.pop(deployment.id, None)

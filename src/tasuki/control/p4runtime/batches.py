@@ -12,7 +12,7 @@ before them, and one that goes on to set counters or registers stores its whole 
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import replace
 
 import msgspec
@@ -22,7 +22,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
 from tasuki.control.inspection import arrays
-from tasuki.control.p4runtime import configs, framing
+from tasuki.control.p4runtime import configs, framing, numbering
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
@@ -32,6 +32,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.epochs import of_epoch
 from tasuki.p4.limits import MAX_MATCH_WORDS
 from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.strings import Translator, UnknownStringError
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
@@ -138,7 +139,7 @@ async def write(switch: Switch, call: Call) -> None:
         switch.require_own(earlier)
         await switch.require_primary(request)
         with switch.controllers.changing():
-            async with switch.controllers.turn_of(repeatable):
+            async with switch.controllers.turn_of(repeatable), numbering.numbered(switch, updates):
                 claim = secrets.token_hex(8)
                 try:
                     batch = await _write_once(
@@ -166,7 +167,7 @@ async def _write_once(
         return batch
     if repeatable:
         entries.require_unused(switch.deployment, repeatable)
-    batch = await _plan(request, updates, (await switch.config()).pipeline)
+    batch = await _plan(switch, request, updates)
     switch.require_access()
     needs_an_edit = any(plan.settings for plan in batch.plans.values())
     if earlier is None:
@@ -248,7 +249,9 @@ async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
     return counts
 
 
-async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], pipeline: Pipeline) -> _Batch:
+async def _plan(switch: Switch, request: p4r.WriteRequest, updates: framing.Parts[p4r.Update]) -> _Batch:
+    pipeline = (await switch.config()).pipeline
+    translator = switch.translator(pipeline)
     if request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
         raise invalid("The request's atomicity is none that P4Runtime has.")
     batch, pace = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), Pace()
@@ -258,6 +261,8 @@ async def _plan(request: p4r.WriteRequest, updates: framing.Parts[p4r.Update], p
             kind, message = kind_of(update.entity)
             if update.type not in _VERBS:
                 raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
+            is_a_delete = update.type == p4r.Update.DELETE
+            translator.to_numbers(message, Status.NOT_FOUND if is_a_delete else Status.RESOURCE_EXHAUSTED)
             match_words += _match_words(pipeline, message)
             plan = batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
             if plan.update and isinstance(plan.update.entity, TableEntry):
@@ -357,7 +362,7 @@ async def _edit_program(
         if not has_written:
             raise
         denial = error.with_traceback(None)
-    batch = await _plan(request, updates, (await switch.config()).pipeline)
+    batch = await _plan(switch, request, updates)
     for position, plan in list(batch.plans.items()):
         if has_written and _sets_value_set(plan):
             batch.awaited_version = awaited_version
@@ -444,12 +449,14 @@ async def read(switch: Switch, call: Call) -> None:
 
 
 async def _send_entities(reader: Reader, entities: framing.Parts[p4r.Entity], call: Call) -> None:
+    if reader.pipeline.strings:
+        await reader.pick(lambda _: None)  # That fixes the entries, whose strings all have numbers by now.
+    translator = reader.switch.translator(reader.pipeline)
     outcomes: list[GRPCError | None] = []
     response, size_bytes = p4r.ReadResponse(), 0
     for wanted in entities:
         try:
-            kind, message = kind_of(wanted)
-            async for entity in kind.read(reader, message):
+            async for entity in _read_translated(reader, translator, wanted):
                 response.entities.append(entity)
                 size_bytes += entity.ByteSize()
                 if size_bytes > _RESPONSE_BYTES:
@@ -465,3 +472,16 @@ async def _send_entities(reader: Reader, entities: framing.Parts[p4r.Entity], ca
     await calls.send_answer(call, response)
     if any(outcomes):
         raise calls.batch_error(outcomes)
+
+
+async def _read_translated(
+    reader: Reader, translator: Translator, wanted: p4r.Entity
+) -> AsyncIterator[p4r.Entity]:
+    kind, message = kind_of(wanted)
+    try:
+        translator.to_numbers(message)
+    except UnknownStringError:
+        return
+    async for entity in kind.read(reader, message):
+        translator.to_strings(entity)
+        yield entity

@@ -19,6 +19,7 @@ from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
 from tasuki.control.pacing import Pace
 from tasuki.forwarding.controller_queue import Batch, Message, position_key
 from tasuki.p4runtime.digests import Digest, DigestLists, Values, weight_of
+from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.rollout import version_key
 
 MOST_DIGESTS_PER_S = 2000
@@ -43,6 +44,7 @@ class _Gathering:
 
     digest: Digest
     lists: DigestLists
+    pipeline: Pipeline
     places: dict[Values, tuple[Fetched, int]] = field(default_factory=dict)
 
 
@@ -121,7 +123,8 @@ class Gatherer:
         tables = arriving | {table for table, each in self._gatherings.items() if each.places}
         if not tables:
             return {}
-        digests = {each.table: each for each in (await self._switch.serving_pipeline()).digests.values()}
+        pipeline = await self._switch.serving_pipeline()
+        digests = {each.table: each for each in pipeline.digests.values()}
         configs = {}
         for table in tables & digests.keys():
             if table and (config := await self._switch.look(digests[table].config_in)):
@@ -132,8 +135,9 @@ class Gatherer:
                 for fetched, number in self._gatherings.pop(table).places.values():
                     fetched.unusable.add(number)
         for table in configs:
-            new = _Gathering(digests[table], DigestLists(self._list_ids))
-            self._gatherings.setdefault(table, new).digest = digests[table]
+            new = _Gathering(digests[table], DigestLists(self._list_ids), pipeline)
+            gathering = self._gatherings.setdefault(table, new)
+            gathering.digest, gathering.pipeline = digests[table], pipeline
         for gathering in self._gatherings.values():
             gathering.lists.sharers = len(self._gatherings) * len(
                 self._switch.controllers.arbiter.receivers()
@@ -154,6 +158,7 @@ class Gatherer:
                     listed.data.append(gathering.digest.write_data(values))
                     del gathering.places[values]
                     await pace.step()
+                self._switch.translator(gathering.pipeline).to_strings(listed)
                 responses.append(Response(digest=listed))
             self._due_s = min(self._due_s, gathering.lists.due_s(config))
         positions = self._positions()

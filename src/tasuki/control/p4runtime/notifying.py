@@ -21,7 +21,7 @@ from tasuki.errors import UnavailableError
 from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
-from tasuki.p4runtime.pipeline import Table
+from tasuki.p4runtime.pipeline import Pipeline, Table
 
 MOST_ROWS_READ_PER_S = 20_000
 _ROWS_IN_A_READ = 1000
@@ -42,19 +42,18 @@ async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
         await asyncio.sleep(_LOOK_AGAIN_S)
         if not switch.controllers.arbiter.receivers():
             continue
-        timed = {
-            table.name: table for table in (await switch.serving_pipeline()).tables.values() if table.hits
-        }
+        pipeline = await switch.serving_pipeline()
+        timed = {table.name: table for table in pipeline.tables.values() if table.hits}
         for name in watches.keys() - timed.keys():
             del watches[name]
         for name, table in timed.items():
             if name not in watches or watches[name].table.keys != table.signature.keys:
                 watches[name] = IdleWatch(table.signature)
             with contextlib.suppress(*PASSING_ERRORS):
-                await _sweep(switch, table, watches[name], offer)
+                await _sweep(switch, pipeline, table, watches[name], offer)
 
 
-async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -> None:
+async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWatch, offer: Offer) -> None:
     """Read the counts of all of a table's rows that have time-outs. A host that does not answer ends this."""
     present, row_count = await switch.look(partial(_timed_rows, table))
     watch.keep_only(present)
@@ -66,6 +65,7 @@ async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -
         packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
         for idle, size_bytes in _in_notifications(note_counts(rows, packets, asked_s, time.monotonic())):
             response = await switch.look(partial(_notification, table, idle))
+            switch.translator(pipeline).to_strings(response)
             offer([response] if response.idle_timeout_notification.table_entry else [])
             await asyncio.sleep(size_bytes / _NOTIFIED_BYTES_PER_S)
         await asyncio.sleep(weight * len(rows) / MOST_ROWS_READ_PER_S)

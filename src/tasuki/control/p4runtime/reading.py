@@ -133,10 +133,12 @@ class Reader:
             await self.gatherer.take(fetched, batch)
         elif batch.messages:
             origins = {message.origin for _, message in batch.messages}
-            headers = {origin: (await self._switch.pipeline_of(origin)).packet_in for origin in origins}
+            pipelines = {origin: await self._switch.pipeline_of(origin) for origin in origins}
+            translators = {origin: self._switch.translator(each) for origin, each in pipelines.items()}
             key, parts, pace = position_key(batch.queue, PACKET_IN), [], Pace()
             for number, message in batch.messages:
-                packet = headers[message.origin].to_packet_in(message.data)
+                packet = pipelines[message.origin].packet_in.to_packet_in(message.data)
+                translators[message.origin].to_strings(packet)
                 parts.append(([Response(packet=packet)], {key: number}))
                 await pace.step()
             fetched.through = number

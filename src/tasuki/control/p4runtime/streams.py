@@ -9,6 +9,7 @@ To take a new kind of request, name its handler in `_REQUESTS`. To send a new ki
 
 import asyncio
 import contextlib
+import copy
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping, Sequence
@@ -280,10 +281,14 @@ async def _checked(controller: Controller, packet: p4r.PacketOut) -> p4r.PacketO
     if (cpu_port := _cpu_port_of(switch)) is None:
         raise GRPCError(Status.FAILED_PRECONDITION, "No version with a `cpu_port` serves.")
     release = cpu_port[0]
-    header = (await switch.config(release.version)).pipeline.packet_out
+    pipeline = (await switch.config(release.version)).pipeline
+    header = pipeline.packet_out
     most_bytes = release.chain.tenant_mtu_bytes(switch.leader.network.fabric.mtu_bytes)
     if not ETHERNET_HEADER_BYTES <= header.size_bytes + len(packet.payload) <= most_bytes:
         raise invalid(f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes.")
+    if pipeline.strings:
+        packet = copy.copy(packet)  # An error gives the packet back as it came.
+        switch.translator(pipeline).to_numbers(packet, Status.INVALID_ARGUMENT)
     return header.bare(packet)
 
 

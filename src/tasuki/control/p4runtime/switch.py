@@ -27,6 +27,7 @@ from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.strings import Translator
 from tasuki.rollout import Deployment, Generation, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
@@ -80,6 +81,7 @@ class Controllers:
     streams: dict[str, Hashable] = field(default_factory=dict)
     cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    strings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     inherited_until_s: float = 0.0
     awaited_until_s: float = 0.0
@@ -216,6 +218,10 @@ class Switch:
         for segment, copies in zip(release.chain.segments if release else (), generation.hosts, strict=False):
             if any(is_wanted(table.name) for table in segment.needs.tables):
                 yield from (Host(copy, segment.id) for copy in copies if copy in generation.routing.lasting)
+
+    def translator(self, pipeline: Pipeline) -> Translator:
+        """Return what translates a version's messages, with the strings that have numbers now."""
+        return Translator(pipeline.strings, self.leader.state.strings.get(self.found.id, {}))
 
     @staticmethod
     def repeatable(

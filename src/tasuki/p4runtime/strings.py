@@ -1,0 +1,184 @@
+"""Values that a controller gives as strings: those of a type with `@p4runtime_translation(uri, string)`.
+
+A switch knows only numbers, so each string is given one, and messages are translated as they come and go. A
+string in decimal is that number, which is how to name a port. Any other gets the highest that is free, and
+never 0, which a field has before it is set. A number that no string has is shown in decimal.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, NamedTuple
+
+from finsy.proto import p4r
+from google.protobuf.message import Message
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.p4runtime.values import invalid, to_bytes
+
+LONGEST_STRING_BYTES = 255
+MOST_STRING_BYTES = 512 << 10
+"""Of all a deployment's strings, each of which counts for a few more."""
+_BYTES_BESIDE_A_STRING = 8
+_MOST_NUMBER_BITS = 63
+
+Numbers = Mapping[str, Mapping[bytes, int]]
+"""Each string's number, by the name of its type."""
+
+
+class StringType(NamedTuple):
+    name: str
+    bits: int
+
+
+class Place(NamedTuple):
+    """A field of a message that has a value of a translated type."""
+
+    message: Any
+    field: str
+    type: StringType
+
+    @property
+    def value(self) -> bytes:
+        value: bytes = getattr(self.message, self.field)
+        return value
+
+
+@dataclass(frozen=True, slots=True)
+class StringFields:
+    """Where a P4Info has strings. Each is by the id of a table, an action or a digest, and then by its own.
+
+    The fields of a controller's header are by its name, and the members of a digest by their position.
+    """
+
+    keys: Mapping[tuple[int, int], StringType] = field(default_factory=dict)
+    parameters: Mapping[tuple[int, int], StringType] = field(default_factory=dict)
+    metadata: Mapping[tuple[str, int], StringType] = field(default_factory=dict)
+    members: Mapping[tuple[int, int], StringType] = field(default_factory=dict)
+
+    def __bool__(self) -> bool:
+        return bool(self.keys or self.parameters or self.metadata or self.members)
+
+    def places(self, message: Message) -> Iterator[Place]:
+        """Yield the strings in an entity, a packet or a list of digests."""
+        match message:
+            case p4r.TableEntry():
+                yield from self._in_the_match(message)
+                yield from self.places(message.action)
+            case p4r.Action():
+                for each in message.params:
+                    if of := self.parameters.get((message.action_id, each.param_id)):
+                        yield Place(each, "value", of)
+            case p4r.PacketIn() | p4r.PacketOut():
+                header = "packet_in" if isinstance(message, p4r.PacketIn) else "packet_out"
+                for given in message.metadata:
+                    if of := self.metadata.get((header, given.metadata_id)):
+                        yield Place(given, "value", of)
+            case p4r.DigestList():
+                for data in message.data:
+                    for position, member in enumerate(data.struct.members or data.tuple.members or [data]):
+                        if of := self.members.get((message.digest_id, position)):
+                            yield Place(member, "bitstring", of)
+            case _:
+                for part in _parts_of(message):
+                    yield from self.places(part)
+
+    def _in_the_match(self, entry: p4r.TableEntry) -> Iterator[Place]:
+        for match in entry.match:
+            kind = match.WhichOneof("field_match_type")
+            if kind in ("exact", "optional") and (of := self.keys.get((entry.table_id, match.field_id))):
+                yield Place(getattr(match, kind), "value", of)
+
+
+def _parts_of(message: Message) -> Iterator[Message]:
+    for _, value in message.ListFields():
+        if isinstance(value, Message):
+            yield value
+        elif not isinstance(value, str | bytes | int | float):
+            yield from (each for each in value if isinstance(each, Message))
+
+
+class UnknownStringError(GRPCError):
+    """No entry can have this string, since it has no number."""
+
+
+@dataclass(frozen=True)
+class Translator:
+    """Translates the messages of one version, in place, with a deployment's strings as they were."""
+
+    fields: StringFields
+    numbers: Numbers
+
+    @cached_property
+    def _strings(self) -> dict[str, dict[int, bytes]]:
+        return {name: {number: text for text, number in each.items()} for name, each in self.numbers.items()}
+
+    def to_numbers(self, message: Message, if_unknown: Status = Status.NOT_FOUND) -> None:
+        for place in self.fields.places(message) if self.fields else ():
+            text, of = place.value, place.type
+            if not 0 < len(text) <= LONGEST_STRING_BYTES:
+                raise invalid(f"A {of.name} is a string of 1 to {LONGEST_STRING_BYTES} bytes.")
+            number = self.numbers.get(of.name, {}).get(text)
+            if number is None and (number := _decimal(text, of)) in self._strings.get(of.name, {}):
+                number = None
+            if number is None:
+                why = f"The {of.name} {text.decode(errors='replace')!r} has no number."
+                is_full = if_unknown is Status.RESOURCE_EXHAUSTED
+                raise UnknownStringError(if_unknown, why + " Other strings have taken the room." * is_full)
+            setattr(place.message, place.field, to_bytes(number))
+
+    def to_strings(self, message: Message) -> None:
+        for place in self.fields.places(message) if self.fields else ():
+            number = int.from_bytes(place.value)
+            text = self._strings.get(place.type.name, {}).get(number) or _spelled(number)
+            setattr(place.message, place.field, text)
+
+
+def _spelled(number: int) -> bytes:
+    """Python will not write a very long number in decimal."""
+    return (b"%d" if number.bit_length() <= 4096 else b"%#x") % number
+
+
+def _decimal(text: bytes, of: StringType) -> int | None:
+    """Return the number that a string spells in its shortest form, if its type has room for that."""
+    is_decimal = text.isdigit() and (text == b"0" or not text.startswith(b"0"))
+    return int(text) if is_decimal and not int(text) >> min(of.bits, _MOST_NUMBER_BITS) else None
+
+
+def with_numbers_for(
+    wanted: Iterable[tuple[StringType, bytes]], numbers: Numbers, in_use: Mapping[str, Set[int]] | None = None
+) -> tuple[Numbers, bool]:
+    """Give numbers to those `wanted` strings that have none, as far as there is room. Say if all have one.
+
+    If it is known which numbers of each type are `in_use`, the other strings are forgotten first.
+    """
+    wanted = [(of, text) for of, text in dict.fromkeys(wanted) if 0 < len(text) <= LONGEST_STRING_BYTES]
+    new = {name: dict(each) for name, each in numbers.items()}
+    if in_use is not None:
+        named = {(of.name, text) for of, text in wanted}
+        for name, each in numbers.items():
+            new[name] = {t: n for t, n in each.items() if n in in_use.get(name, ()) or (name, t) in named}
+    taken = {name: set(each.values()) for name, each in new.items()}
+    size_bytes = sum(len(text) + _BYTES_BESIDE_A_STRING for each in new.values() for text in each)
+    free: dict[StringType, Iterator[int]] = {}
+    has_all = True
+    for of, text in _decimals_first(wanted):
+        if text in new.setdefault(of.name, {}):
+            continue
+        used, number = taken.setdefault(of.name, set()), _decimal(text, of)
+        if number is None:
+            unnamed = (in_use or {}).get(of.name, ())
+            candidates = free.setdefault(of, iter(range((1 << min(of.bits, _MOST_NUMBER_BITS)) - 1, 0, -1)))
+            number = next((each for each in candidates if each not in used and each not in unnamed), None)
+        if number is None or number in used or size_bytes + len(text) > MOST_STRING_BYTES:
+            has_all = False
+            continue
+        new[of.name][text], size_bytes = number, size_bytes + len(text) + _BYTES_BESIDE_A_STRING
+        used.add(number)
+    return new, has_all
+
+
+def _decimals_first(wanted: Sequence[tuple[StringType, bytes]]) -> list[tuple[StringType, bytes]]:
+    """A string in decimal can have only one number, which no other in the batch may then take."""
+    return sorted(wanted, key=lambda each: _decimal(each[1], each[0]) is None)

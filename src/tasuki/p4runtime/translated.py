@@ -1,0 +1,63 @@
+"""Finds the types in a P4Info that have `@p4runtime_translation`. It gives the controller's width for those.
+
+A number is the same to the controller and to the program, and must fit the program's width. For strings, see
+`strings.py`.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from finsy.proto import p4i, p4t
+
+from tasuki import p4
+from tasuki.entries import Schema
+from tasuki.errors import InputError
+from tasuki.p4runtime.digests import members_of
+from tasuki.p4runtime.strings import StringFields, StringType
+
+Widths = Sequence[tuple[int, int]]
+"""The id and the width of each field of a controller's header, in wire order."""
+
+
+def header_widths(header: p4i.ControllerPacketMetadata, types: p4t.P4TypeInfo, program: p4.Program) -> Widths:
+    """Return the widths that the program has. Its header is known by the names of its fields."""
+    translated = {name for name, each in types.new_types.items() if each.HasField("translated_type")}
+    if not any(each.type_name.name in translated for each in header.metadata):
+        return [(each.id, each.bitwidth) for each in header.metadata]
+    names = [each.name for each in header.metadata]
+    alike = (each for each in program.headers.values() if not each.metadata and list(each.fields) == names)
+    layouts = {tuple(kind.bits for kind in each.fields.values()) for each in alike}
+    if len(layouts) != 1:
+        raise InputError(
+            f"{header.preamble.name} has translated fields, and no one header has just its fields"
+        )
+    return list(zip((each.id for each in header.metadata), layouts.pop(), strict=True))
+
+
+def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths]) -> StringFields:
+    """The P4Info must have been found to describe the program."""
+    types = info.type_info
+    strings = {name for name, each in types.new_types.items() if each.translated_type.HasField("sdn_string")}
+    if not strings:
+        return StringFields()
+    actions = {action.preamble.id: action for action in info.actions}
+    keys, parameters, metadata, members = {}, {}, {}, {}
+    for table in info.tables:
+        signature = schema.tables[table.preamble.name]
+        for field, key in zip(table.match_fields, signature.keys, strict=True):
+            if field.type_name.name in strings:
+                if field.match_type not in (field.EXACT, field.OPTIONAL):
+                    raise InputError(f"key {key.name!r} is a string, and must be exact or optional")
+                keys[table.preamble.id, field.id] = StringType(field.type_name.name, key.bits)
+        for action in (actions[ref.id] for ref in table.action_refs):
+            for given, own in zip(action.params, signature.actions[action.preamble.name], strict=True):
+                if given.type_name.name in strings:
+                    parameters[action.preamble.id, given.id] = StringType(given.type_name.name, own.bits)
+    for header in info.controller_packet_metadata:
+        bits = dict(headers[header.preamble.name])
+        for each in (each for each in header.metadata if each.type_name.name in strings):
+            metadata[header.preamble.name, each.id] = StringType(each.type_name.name, bits.get(each.id, 0))
+    for digest in info.digests:
+        for position, member in enumerate(members_of(digest.type_spec, types)):
+            if member.new_type.name in strings:  # A digest is only ever sent, which needs no width.
+                members[digest.preamble.id, position] = StringType(member.new_type.name, 0)
+    return StringFields(keys, parameters, metadata, members)
