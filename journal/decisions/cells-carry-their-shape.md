@@ -26,8 +26,8 @@ The buckets' special case went with it.
 - Records of changes do not say their shape, to keep the bytes that links reserve for them. A new holder may be made for another
   shape than its source has, so the first changes of any cells are a snapshot.
 - Pages of one register can have two shapes, since a register with no standby is stored page by page while it runs.
-- Pages of schema 4 do not say which presets their cells have had, and a migration sees no blobs. Such cells take the first
-  version's presets as had, and no cell is set. That is wrong only if the version that first runs them has other presets than the one that stored them.
+- Pages of schema 4 do not say which presets their cells have had. They were first left as unknown, and took the next version's presets
+  as had. That missed a change by a version that was waiting at the upgrade, so the migration now reads them from the banks.
 - Tasuki 0.3.0 ignored presets that were all 0, and `Build.zeroed_registers` remembered that for ever. Now a version that is only split again keeps
   its presets. The first real edit whose file still says 0 sets the cells that had other presets.
 

@@ -298,3 +298,29 @@ def test_a_saved_config_starts_with_no_counts_and_new_registers_once_it_is_commi
     assert not client.deployment(switch.name).register_losses
     assert not client.counters(switch.name).arrays
     assert not any(register.cells for register in client.registers(switch.name))
+
+
+def with_register(program: bytes, **changes) -> dict:
+    document = json.loads(program)
+    document["register_arrays"][0].update(changes)
+    return document
+
+
+def test_a_register_that_is_only_declared_is_read_as_its_edits_have_left_it(switch):
+    switch.primary().write((MODIFY, cell(0x1FE)))
+    switch.deploy(program=with_register(only_declaring_its_register(), bitwidth=8), p4info=None)
+    controller = switch.controller()
+    assert controller.read(cell(0)) == [cell(0xFE)]
+    presets = {"register_entries": [{"register": "ingress.added", "value": 3}]}
+    switch.deploy(
+        program=with_register(only_declaring_its_register(), bitwidth=8), p4info=None, entries=presets
+    )
+    assert controller.read(cell(0)) == [cell(3)]
+
+
+def test_a_write_that_only_an_acknowledged_version_has_room_for_waits_until_that_serves(switch):
+    client, controller = switch.rig.client, switch.primary()
+    client.apply(switch.name, document(switch.vni, program=with_register(PROGRAM, bitwidth=64), p4info=None))
+    assert controller.write((MODIFY, cell(1 << 60))) == ["OK"]
+    client.wait_until_live(switch.name, 2)
+    assert controller.read(cell(0)) == [cell(1 << 60)]

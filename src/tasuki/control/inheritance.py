@@ -103,8 +103,7 @@ class _Banks:
 
     def presets_of(self, build: Build, before: Register, register: Register) -> dict[int, int]:
         """Return the presets that a register had `before`, cast to its present shape."""
-        holding = zip(build.chain.segments, build.banks, strict=True)
-        bank = next((bank for segment, bank in holding if before in segment.registers), build.unused_presets)
+        bank = build.bank_with_presets_of(before)
         if not before.presets or bank not in self._blobs:
             return {}
         if bank not in self._read:

@@ -137,7 +137,7 @@ def _registers_in(build: dict[str, Any]) -> list[dict[str, Any]]:
 def _describe_saved_cells(tables: Tables) -> None:
     """Have each saved page say its register's shape, and each register its presets' digest.
 
-    An id that ended in `+` and a digest named a register with presets. Which those were, no page recorded.
+    An id that ended in `+` and a digest named a register with presets. `old_cells.py` gives its pages those.
     """
     registers = {}
     for release in tables["releases"].values():
@@ -152,12 +152,12 @@ def _describe_saved_cells(tables: Tables) -> None:
         register, pages = registers[register_id], saved[register_id]
         # A meter that had shrunk kept the cells beyond its size.
         size = max([register["size"], *(start + count for start, count, *_ in pages)])
-        form = [[register["width_bits"], size, False], None if register["presets"] else b""]
-        tables["saved_cells"][register_id] = [[*[*page, None][:4], *form] for page in pages]
+        shape = [register["width_bits"], size, False]
+        tables["saved_cells"][register_id] = [[*[*page, None][:4], shape] for page in pages]
 
 
 def _keep_cells_for_waiting_versions(tables: Tables) -> None:
-    """Have a version that has no routes yet inherit the registers that it resizes. It gave them new ids."""
+    """Have a version that has no routes yet inherit the registers that it changes. It gave them new ids."""
     routed = {generation["release"] for generation in tables["generations"].values()}
     for deployment in tables["deployments"].values():
         serving, target = (tables["releases"].get(str(deployment.get(key))) for key in ("serving", "target"))
@@ -165,10 +165,10 @@ def _keep_cells_for_waiting_versions(tables: Tables) -> None:
             continue
         if serving["build"].get("counter_epoch", 0) != target["build"].get("counter_epoch", 0):
             continue  # It was asked to clear them.
-        ids = {(each["name"], each["presets"]): each["id"] for each in _registers_in(serving["build"])}
+        ids = {each["name"]: each["id"] for each in _registers_in(serving["build"])}
         for register in _registers_in(target["build"]):
             if not register["name"].startswith("tasuki."):
-                register["id"] = ids.get((register["name"], register["presets"]), register["id"])
+                register["id"] = ids.get(register["name"], register["id"])
 
 
 _STEPS_TO_5: list[Callable[[Tables], None]] = [

@@ -40,14 +40,14 @@ class Span(NamedTuple):
     """Some cells from `start` on, with a mark and a value for each.
 
     A mark is a byte, which is 0 if the cell was never written. A value is whole words, little-endian.
-    `presets` are those that the cells have had, or None if that is not known.
+    `presets` are those that the cells have had.
     """
 
     start: int
     marks: bytes
     values: bytes
     shape: Shape
-    presets: Presets | None
+    presets: Presets
 
     @property
     def indexes(self) -> range:
@@ -70,7 +70,7 @@ class Span(NamedTuple):
         """Return the cells that a register of another shape has room for, with their values cast."""
         count = max(0, min(len(self.marks), shape.size - self.start))
         values = _cast_values(self.values[: count * self.shape.stride], self.shape, shape)
-        presets = self.presets and cast_presets(self.presets, self.shape, shape)
+        presets = cast_presets(self.presets, self.shape, shape)
         return Span(self.start, self.marks[:count], values, shape, presets)
 
     def packed(self, booted_us: int | None = None) -> "Page":
@@ -90,7 +90,7 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     packed: bytes
     booted_us: int | None = None
     shape: Shape = Shape(0, 0)
-    presets: bytes | None = b""
+    presets: bytes = b""
 
     @property
     def stop(self) -> int:
@@ -158,21 +158,17 @@ def cast_presets(presets: Presets, old: Shape, new: Shape) -> Presets:
     return {index: cast(value) for index, value in presets.items() if index < new.size and cast(value)}
 
 
-def changed_presets(had: Presets | None, wanted: Presets) -> Presets:
+def changed_presets(had: Presets, wanted: Presets) -> Presets:
     """Return the cells to set, so that cells which have `had` some presets come to have the `wanted` ones."""
-    if had is None or had == wanted:
+    if had == wanted:
         return {}
     changed = {index: value for index, value in wanted.items() if had.get(index) != value}
     return dict.fromkeys(had.keys() - wanted.keys(), b"") | changed
 
 
-def pack_presets(presets: Presets | None) -> bytes | None:
-    if presets is None:
-        return None
+def pack_presets(presets: Presets) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(presets), level=1) if presets else b""
 
 
-def unpack_presets(packed: bytes | None) -> Presets | None:
-    if packed is None:
-        return None
+def unpack_presets(packed: bytes) -> Presets:
     return msgspec.msgpack.decode(zlib.decompress(packed), type=dict[int, bytes]) if packed else {}

@@ -153,6 +153,10 @@ class Build:
         used = [register for segment in self.chain.segments for register in segment.registers]
         return [*used, *self.unused_registers]
 
+    def bank_with_presets_of(self, register: Register) -> str:
+        holding = zip(self.chain.segments, self.banks, strict=True)
+        return next((bank for segment, bank in holding if register in segment.registers), self.unused_presets)
+
     @property
     def is_outdated(self) -> bool:
         """Whether it was split by a compiler that has been mended since."""

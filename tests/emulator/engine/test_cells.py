@@ -99,13 +99,3 @@ def test_a_register_of_many_pages_is_cast_whole():
     before = cells.nonzero()
     cells.take_up(narrower := Shape(130, size - 1000), {})
     assert cells.nonzero() == cast(before, Shape(12, size), narrower)
-
-
-def test_cells_whose_presets_are_not_known_are_left_as_they_are():
-    saved, restored = Cells(8, 4), Cells(8, 4)
-    saved.preset({0: b"\7"})
-    restored.restore(msgspec.structs.replace(pages_of(saved)[0], presets=None))
-    restored.take_up(Shape(8, 4), {0: b"\5"})
-    assert restored.nonzero() == {0: 7}
-    restored.take_up(Shape(8, 4), {0: b"\6"})
-    assert restored.nonzero() == {0: 6}

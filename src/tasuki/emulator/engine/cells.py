@@ -55,7 +55,7 @@ class Cells:
     def __init__(self, width_bits: int, size: int) -> None:
         self.is_new = True
         """No version has taken them up, and they have been given nothing."""
-        self._presets: Presets | None = {}
+        self._presets: Presets = {}
         self._owes_a_snapshot = False
         self._buffers: weakref.WeakValueDictionary[tuple[int, int, int], mmap.mmap]
         self._buffers = weakref.WeakValueDictionary()
@@ -96,7 +96,7 @@ class Cells:
             ):
                 _store(span.cast(shape), values, marks)
         self._use_buffers(shape)
-        self._presets = self._presets and cast_presets(self._presets, old, shape)
+        self._presets = cast_presets(self._presets, old, shape)
         self.writes, self._head[CHANGED], self._owes_a_snapshot = writes, 1, True
 
     @property
@@ -161,9 +161,7 @@ class Cells:
             raise InputError(f"This is no page of {page.shape.size} cells of {page.shape.width_bits} bits.")
         self._reshape(page.shape)
         _store(span, self.values, self.marks)
-        if self._presets is None or span.presets is None:
-            self._presets = None
-        elif span.presets:
+        if span.presets:
             self._presets = {**self._presets, **span.presets}
         self.is_new = self._owes_a_snapshot = False
 
@@ -219,9 +217,7 @@ class Cells:
         self.is_new = False
         if data.startswith(_SNAPSHOT_INDEX):
             end = _SNAPSHOT.size + _SNAPSHOT.unpack_from(data)[1]
-            shape, packed = msgspec.msgpack.decode(
-                data[_SNAPSHOT.size : end], type=tuple[Shape, bytes | None]
-            )
+            shape, packed = msgspec.msgpack.decode(data[_SNAPSHOT.size : end], type=tuple[Shape, bytes])
             self._reshape(shape, keeps_cells=False)
             if (presets := unpack_presets(packed)) != self._presets:
                 self._presets, self._owes_a_snapshot = presets, True
