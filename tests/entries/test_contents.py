@@ -115,6 +115,15 @@ def test_the_entries_that_a_new_program_cannot_keep_are_named(switch):
     assert "300 does not fit in 8 bits" in found
 
 
+def test_an_edit_cannot_make_the_entries_larger_than_writes_could(switch, monkeypatch):
+    switch.write(Verb.INSERT, route(1, port=3))
+    monkeypatch.setattr("tasuki.entries.merging.MOST_BYTES", switch.transaction.contents.size_bytes)
+    parameters = Parameter("port", 9), Parameter("key", 128)
+    wider = Schema({"routes": replace(ROUTES, actions={"forward": parameters})})
+    wider = wider.with_added_params({"forward": {"key": 1 << 127}})
+    assert "entries may take" in misfits(switch.transaction.contents, SCHEMA, wider)[0]
+
+
 def test_a_larger_table_with_another_action_is_known_to_fit_without_a_look_at_its_rows():
     larger = Schema({"routes": replace(ROUTES, max_size=9, actions=ACTIONS | {"mirror": ()})})
     assert larger.allows_all_of(SCHEMA, Space(Kind.ROW, "routes"))

@@ -179,6 +179,17 @@ def test_a_rows_rates_follow_an_added_key(new_switch):
     assert (row_colours(switch, 2, 2)[-1], row_colours(switch, 3, 2)) == (RED, [GREEN, RED])
 
 
+def test_the_answer_warns_that_rows_with_another_key_count_from_0(switch):
+    assert switch.primary().write((INSERT, TO_HOST)) == ["OK"]
+    program = json.loads(PROGRAM)
+    (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
+    hosts["key"].append({"match_type": "ternary", "name": "kind", "target": ["frame", "kind"], "mask": None})
+    hosts["match_type"] = "ternary"
+    (warning,) = submit(switch, program=program, p4info=None).warnings
+    assert "count from 0" in warning.message
+    assert not submit(switch, program=program, p4info=None, cookie=1).warnings
+
+
 def test_the_commands_count_rows(new_switch, tmp_path):
     def said(*arguments) -> str:
         return " ".join(tasuki(*arguments, "--state", switch.rig.cluster.state.path).stdout.split())

@@ -160,6 +160,7 @@ def compile_version(
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(heir),
         counter_sizes=arrays.counter_sizes,
+        counted_keys=arrays.counted_keys,
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
     )

@@ -266,12 +266,15 @@ class Entries:
 
         Unless the run is `dry`, a version that keeps entries gets every later write, until `end_admission`.
         """
-        async with self._opened(deployment) as writes:
-            merged = await in_steps(writes.merge(edit))
+        async with contextlib.AsyncExitStack() as turn:
+            writes = await turn.enter_async_context(self._opened(deployment))
+            schema, lineage = edit.given.schema, writes.latest.build.lineage
+            clones, merging = _clones_to_keep(writes, schema), writes.merge(edit, on_a_copy=dry)
+            if dry:
+                await turn.aclose()
+            merged = await in_steps(merging)
             if merged.misfits or edit.mode is Mode.REPLACE:
                 return merged, None
-            schema, lineage = merged.catalog.schema, writes.latest.build.lineage
-            clones = _clones_to_keep(writes, schema)
             if merged.restored_rows and any(space in merged.rewritten for space in schema.session_spaces):
                 clones |= {space.name for space in schema.session_spaces}
             if not dry:

@@ -30,6 +30,7 @@ class Arrays:
     unused: tuple[Register, ...]
     presets: Mapping[str, Mapping[int, int]]
     counter_sizes: Mapping[str, int]
+    counted_keys: Mapping[str, str]
     lost_cells: tuple[Reason, ...]
 
 
@@ -70,8 +71,14 @@ def inherit_arrays(
     counter_sizes = {
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
-    lost = job.own_build.lost_cells if job.own_build else tuple(_losses(job, registers, counter_sizes))
-    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, lost)
+    counted_keys = {
+        table.direct_counter: " ".join(f"{key.kind}<{program.bits(key.field)}>" for key in table.keys)
+        for table in program.tables().values()
+        if table.direct_counter
+    }
+    losses = *_losses(job, registers, counter_sizes), *_rekeyed_counters(job, counted_keys)
+    lost = job.own_build.lost_cells if job.own_build else losses
+    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, counted_keys, lost)
 
 
 def _sources(job: CompileJob) -> Sequence[Build]:
@@ -138,6 +145,15 @@ def _losses(
                 f"{kind} {name} narrows from {widths_bits[name]} bits to {bits}, and loses the high ones."
             )
             yield Reason("bits_lost", message, widths_bits[name], bits, subjects=(name,))
+
+
+def _rekeyed_counters(job: CompileJob, counted_keys: Mapping[str, str]) -> Iterator[Reason]:
+    """A row's count is named by its key, and so does not follow the row to a table with other keys."""
+    for build in _sources(job)[:1]:
+        for name, keys in sorted(counted_keys.items()):
+            if build.counted_keys.get(name, keys) != keys:
+                message = f"The table of counter {name} has other keys, so its rows count from 0 again."
+                yield Reason("cells_lost", message, subjects=(name,))
 
 
 def _sizes(registers: Iterable[Register], counter_sizes: Mapping[str, int]) -> dict[tuple[str, str], int]:

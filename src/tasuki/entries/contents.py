@@ -42,6 +42,13 @@ class Contents:
         self._listed_calls.pop(space, None)
         self.size_bytes += sum(map(len, held)) + sum(map(len, held.values()))
 
+    def copy_to_read(self) -> "Contents":
+        """Return the items as they are now. The copy must not be written to."""
+        copy = Contents()
+        copy.spaces.update({space: held.copy() for space, held in self.spaces.items()})
+        copy._listed_calls = dict(self._listed_calls)
+        return copy
+
     def get(self, space: Space, key: bytes) -> bytes | None:
         return self.spaces[space].get(key)
 
@@ -187,10 +194,8 @@ class View:
 
     def copy(self) -> "View":
         """Return a view of the rows and default actions as they are now, which may go to another process."""
-        contents = Contents()
-        for space, held in self._contents.spaces.items():
-            contents.spaces[space] = held.copy()
-            self.listed += len(held)
+        contents = self._contents.copy_to_read()
+        self.listed += sum(map(len, contents.spaces.values()))
         return View(self.schema, contents)
 
     def entries(self, tables: Iterable[str]) -> p4.Entries:

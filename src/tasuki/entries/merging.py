@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.contents import Contents
+from tasuki.entries.contents import MOST_BYTES, Contents
 from tasuki.entries.documents import describe
 from tasuki.entries.following import CannotFollowError, Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
@@ -140,6 +140,9 @@ class _Merge:
             wanted = self._result.groups_bytes(self._schema)
             if wanted > max(MOST_GROUPS_BYTES, self._contents.groups_bytes(self._origin)):
                 self._note_misfit(f"its groups, which would take {wanted >> 20} MiB: {TOO_MANY_GROUPS}")
+        if self._merged.rewritten and (size_bytes := _size_bytes(self._result)) > MOST_BYTES:
+            why = f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
+            self._note_misfit(f"its entries, which would take {size_bytes >> 20} MiB: {why}")
         return self._merged
 
     # Spaces that need no look at their rows
@@ -455,6 +458,10 @@ def _rows_of(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
             new_key, rates = follower.key(space, key), row.rates if rates_table(schema, space) else None
             followed[new_key] = Row(row.order, follower.body(space, new_key, row.body), rates)
     return dict(list(followed.items())[: schema.capacity(item_spaces(schema, space)[0])])
+
+
+def _size_bytes(contents: Contents) -> int:
+    return sum(sum(map(len, held)) + sum(map(len, held.values())) for held in contents.spaces.values())
 
 
 def _is_ranked(schema: Schema, space: Space) -> bool:

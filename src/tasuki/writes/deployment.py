@@ -335,9 +335,10 @@ class DeploymentWrites:
     def latest_catalog(self) -> Catalog:
         return self._opened[self.latest.build.lineage].catalog
 
-    def merge(self, edit: Edit) -> Generator[None, None, Merged]:
-        """Work out what a coming version starts from. Nothing changes."""
-        return merge(self.latest_catalog, self._opened[self.latest.build.lineage].contents, edit)
+    def merge(self, edit: Edit, *, on_a_copy: bool = False) -> Generator[None, None, Merged]:
+        """Work out what a coming version starts from. `on_a_copy`, writes may go on between the steps."""
+        contents = self._opened[self.latest.build.lineage].contents
+        return merge(self.latest_catalog, contents.copy_to_read() if on_a_copy else contents, edit)
 
     @property
     def has_sessions(self) -> bool:
