@@ -159,17 +159,21 @@ def _give_streams_a_purpose(tables: Tables) -> None:
                 action[2:] = [hand_over if any(action[2:3]) else writes]
 
 
+def _registers_in(build: dict[str, Any]) -> list[dict[str, Any]]:
+    used = (each for segment in build["chain"]["segments"] for each in segment.get("registers", ()))
+    return [*used, *build.get("unused_registers", ())]
+
+
 def _describe_saved_cells(tables: Tables) -> None:
     """Have each saved page say its register's shape, and each register its presets' digest.
 
-    An id that ended in `+` and a digest named a register with presets. Which those were, no page recorded.
+    An id that ended in `+` and a digest named a register with presets. `old_cells.py` gives its pages those.
     """
     registers = {}
     for release in tables["releases"].values():
         build = release["build"]
         build.pop("zeroed_registers", None)
-        used = (each for segment in build["chain"]["segments"] for each in segment.get("registers", ()))
-        for register in (*used, *build.get("unused_registers", ())):
+        for register in _registers_in(build):
             digest = register["id"].rpartition(".")[2].partition("+")[2]
             register["presets"] = "" if digest == "0" else digest
             registers[register["id"]] = register
@@ -178,14 +182,30 @@ def _describe_saved_cells(tables: Tables) -> None:
         register, pages = registers[register_id], saved[register_id]
         # A meter that had shrunk kept the cells beyond its size.
         size = max([register["size"], *(start + count for start, count, *_ in pages)])
-        form = [[register["width_bits"], size, False], None if register["presets"] else b""]
-        tables["saved_cells"][register_id] = [[*[*page, None][:4], *form] for page in pages]
+        shape = [register["width_bits"], size, False]
+        tables["saved_cells"][register_id] = [[*[*page, None][:4], shape] for page in pages]
+
+
+def _keep_cells_for_waiting_versions(tables: Tables) -> None:
+    """Have a version that has no routes yet inherit the registers that it changes. It gave them new ids."""
+    routed = {generation["release"] for generation in tables["generations"].values()}
+    for deployment in tables["deployments"].values():
+        serving, target = (tables["releases"].get(str(deployment.get(key))) for key in ("serving", "target"))
+        if not (serving and target) or deployment["target"] in routed:
+            continue
+        if serving["build"].get("counter_epoch", 0) != target["build"].get("counter_epoch", 0):
+            continue  # It was asked to clear them.
+        ids = {each["name"]: each["id"] for each in _registers_in(serving["build"])}
+        for register in _registers_in(target["build"]):
+            if not register["name"].startswith("tasuki."):
+                register["id"] = ids.get(register["name"], register["id"])
 
 
 _STEPS_TO_5: list[Callable[[Tables], None]] = [
     _drop_ranks,
     _give_streams_a_purpose,
     _describe_saved_cells,
+    _keep_cells_for_waiting_versions,
     _give_deployments_run_states,
     _rename_what_receipts_discarded,
 ]

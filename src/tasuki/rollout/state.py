@@ -143,14 +143,22 @@ class Build:
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """Of its counters that have an index."""
+    counted_keys: Mapping[str, str] = field(default_factory=dict)
+    """For each direct counter, the kinds and widths of its table's keys."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
+    was_misread: bool = False
+    """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
 
     @property
     def registers(self) -> list[Register]:
         """All whose cells it keeps, in use or not."""
         used = [register for segment in self.chain.segments for register in segment.registers]
         return [*used, *self.unused_registers]
+
+    def bank_with_presets_of(self, register: Register) -> str:
+        holding = zip(self.chain.segments, self.banks, strict=True)
+        return next((bank for segment, bank in holding if register in segment.registers), self.unused_presets)
 
     @property
     def is_outdated(self) -> bool:
@@ -577,6 +585,7 @@ class State:
     `serial` is the last number given to anything, and the revision of every node's config.
     `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
     `saved_cells` has the registers that were saved by a planned stop, or for want of a standby.
+    `strings` has, by deployment, the numbers of its controllers' strings: see `p4runtime/strings.py`.
     `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
     """
 
@@ -596,6 +605,7 @@ class State:
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
     saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)
+    strings: dict[str, Mapping[str, Mapping[bytes, int]]] = field(default_factory=dict)
     steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
     resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)
