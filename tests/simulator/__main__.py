@@ -36,9 +36,8 @@ CLASSES = {FORK: "fork", UNDONE: "undone write", REORDER: "reorder", PROGRESS: "
 OTHER = "other"
 
 
-def failure_of(seed: int, kind: str | None, world: type[World], *, is_strict: bool) -> tuple[str, str] | None:
+def failure_of(seed: int, kind: str | None, world: type[World]) -> tuple[str, str] | None:
     """Returns the class of a seed's failure, and its description."""
-    World.is_strict |= is_strict
     try:
         world.of(seed, kind).run()
     except BrokenPromiseError as error:
@@ -55,7 +54,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", "--processes", type=int, help="by default one for each core")
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--kind", choices=World.KINDS, help="by default the seeds take turns")
-    parser.add_argument("--strict", action="store_true", help="hold any world to the rules of --registers")
     worlds = parser.add_mutually_exclusive_group()
     for name, (world, about) in WORLDS.items():
         worlds.add_argument(f"--{name}", dest="world", action="store_const", const=world, help=about)
@@ -66,10 +64,9 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     args = parse_arguments()
     if args.replay is not None:
-        World.is_strict |= args.strict
         return args.world.of(args.replay, args.kind, log=print).run()
     seeds, counts = range(args.first, args.first + args.seeds), Counter()
-    run = partial(failure_of, kind=args.kind, world=args.world, is_strict=args.strict)
+    run = partial(failure_of, kind=args.kind, world=args.world)
     with ProcessPoolExecutor(args.jobs) as pool:
         for seed, failure in zip(seeds, pool.map(run, seeds, chunksize=4), strict=True):
             if failure:

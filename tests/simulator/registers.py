@@ -39,8 +39,6 @@ class Aim:
 
 
 class RegisterWorld(World):
-    is_strict = True
-
     def __init__(self, seed: int, log: Callable[[str], None] | None = None) -> None:
         fabric = stateful.draw_fabric(random.Random(f"fabric {seed}"))
         self.domains = stateful.groups({name: switch.domain for name, switch in fabric.switches.items()})

@@ -1,4 +1,4 @@
-"""Wiring in which time matters as it does to real nodes: links have rates, and a node notices its pause."""
+"""Wiring in which time matters as it does to real nodes: links have rates, and a pause stops a clock."""
 
 import math
 import random

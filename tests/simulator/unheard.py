@@ -15,8 +15,6 @@ from tests.simulator.world import Weather, World
 
 
 class UnheardWorld(World):
-    is_strict = True
-
     @classmethod
     def of(cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None) -> World:
         rng = random.Random(f"fabric {seed}")

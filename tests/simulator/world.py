@@ -67,9 +67,9 @@ class Weather:
 
 class World:
     KINDS = ("roomy", "tight", "paused", "tight-paused")
-    is_strict = False
-    """The one switch. Links have rates, nodes notice their pauses, each port has several flows, controllers
-    use registers, and those are held to `verdicts.py`."""
+    is_strict = True
+    """Links have rates, each port has several flows, controllers use registers, and registers are held to
+    `verdicts.py`. Scenarios that are written by hand do without, since they count on their timing."""
     leader_type = Leader
     promises_type = Promises
     policy = DEFAULT_POLICY
