@@ -1,0 +1,86 @@
+"""The world of registers notices when a rule of terms or marks is deliberately broken."""
+
+import pytest
+
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.machine.custody import holder
+from tasuki.forwarding.machine.custody.gates import Gates
+from tasuki.forwarding.machine.custody.relays import Voter
+from tasuki.forwarding.machine.traffic.marks import Marks
+from tasuki.forwarding.messages import Broken
+from tasuki.forwarding.terms import Conclusion, Vote
+from tasuki.rollout import accounts, custody
+from tests.simulator.promises import BrokenPromiseError
+from tests.simulator.registers import RegisterWorld
+from tests.simulator.verdicts import FORK, REORDER, UNDONE
+
+
+def has_no_gate(patch):
+    set_open = Gates.set_open
+    patch.setattr(Gates, "set_open", lambda self, gate, *, is_open: set_open(self, gate, is_open=True))
+
+
+def has_no_arbiter(patch):
+    patch.setattr(holder.Holder, "_has_won", property(lambda self: self.end_in_use is None))
+
+
+def votes_twice(patch):
+    take = Voter.take
+
+    def forgetful(self, message):
+        if isinstance(message, Broken):
+            self.vote = Vote()
+        take(self, message)
+
+    patch.setattr(Voter, "take", forgetful)
+
+
+def begins_before_the_last_generation_has_ended(patch):
+    patch.setattr(holder, "concluded", lambda replicas, standings: Conclusion.WHOLE)
+
+
+def takes_silence_for_death(patch):
+    patch.setattr(custody, "_is_given_up", lambda situation, node: node in situation.observed.down)
+
+
+def reports_no_loss(patch):
+    patch.setattr(accounts, "report_lost_registers", lambda *args: None)
+
+
+def has_no_marks(patch):
+    patch.setattr(PacketLoop, "_is_in_order", lambda *args: True)
+
+
+def leaves_the_marks_behind(patch):
+    patch.setattr(Marks, "export", lambda *args: b"")
+
+
+MUTANTS = {
+    has_no_gate: {FORK, UNDONE},
+    has_no_arbiter: {FORK, UNDONE},
+    votes_twice: {FORK, UNDONE},
+    begins_before_the_last_generation_has_ended: {FORK, UNDONE},
+    takes_silence_for_death: {FORK, UNDONE},
+    reports_no_loss: {UNDONE},
+    has_no_marks: {REORDER},
+    leaves_the_marks_behind: {REORDER},
+}
+
+
+def broken_promise(seed: int) -> str | None:
+    try:
+        RegisterWorld.of(seed).run()
+    except BrokenPromiseError as error:
+        return error.promise
+    return None
+
+
+@pytest.mark.parametrize("mutate", MUTANTS)
+def test_a_broken_rule_is_caught_on_a_seed_that_passes_otherwise(mutate, monkeypatch):
+    def is_caught(seed):
+        with monkeypatch.context() as patch:
+            mutate(patch)
+            promise = broken_promise(seed)
+        return promise in MUTANTS[mutate] and not broken_promise(seed)
+
+    assert any(map(is_caught, range(300)))
