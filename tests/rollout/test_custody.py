@@ -209,7 +209,7 @@ def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_lea
     expect_counting_to_go_on(cluster)
 
 
-@pytest.mark.xfail(reason="They wait for the writes that only the owner has.", strict=True)
+@pytest.mark.xfail(reason="They wait for the writes that only the owner has.", raises=AssertionError, strict=True)
 def test_flows_go_on_while_only_the_leader_can_reach_an_owner_that_is_ahead_of_its_standby():
     cluster = counting_cluster()
     owner, standby = holders(cluster)
@@ -339,7 +339,6 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     assert not losses(cluster)
 
 
-@pytest.mark.xfail(reason="The leader does not learn that the hand-over never arrived.", strict=True)
 def test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_hand_over():
     cluster = counting_cluster()
     old, _ = holders(cluster)
@@ -352,8 +351,9 @@ def test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_han
     cluster.until(lambda: cluster.leader.state.current("a").number == pending.number)
     cut_off(cluster, {new})
     cluster.wait(20)
-    assert cluster.wiring.processes[new].machine.stamp(REGISTER)[0] < 2 * pending.number
+    assert new not in holders(cluster)
     assert all_arrive(cluster)
+    assert not losses(cluster)
 
 
 def test_a_switch_is_not_drained_while_only_it_has_the_cells():

@@ -20,10 +20,15 @@ def busy_cluster(segments):
     return cluster
 
 
-def choose_victims(cluster, rng):
-    """Switches that the routes use, but never all the copies of a segment, nor so many that flows are cut."""
+def choose_victims(cluster, rng, *, are_silent=False):
+    """Switches that the routes use, but never all the copies of a segment, nor so many that flows are cut.
+
+    Silent ones are never two of a register's three members. The third may then be stale, so it is no path.
+    """
     generation = cluster.leader.state.current("a")
     needed = [*map(set, generation.hosts), *(set(e.switches) for e in cluster.fabric.endpoints.values())]
+    for register, arbiter in generation.routing.arbiters.items() if are_silent else ():
+        needed += ({holder, arbiter} for holder in generation.routing.holders[register])
     victims = set()
     for switch in rng.sample(
         used := sorted(generation.routing.lasting & cluster.fabric.switches.keys()), len(used)
@@ -60,7 +65,7 @@ def lost_since(cluster, first):
 @pytest.mark.parametrize("how", ["kill", "pause"])
 def test_a_packet_with_a_path_outlasts_several_failures_and_a_leader_that_is_away(how, seed):
     cluster = busy_cluster(("xYz", "Xy")[seed % 2])
-    fail(cluster, choose_victims(cluster, random.Random(seed)), how)
+    fail(cluster, choose_victims(cluster, random.Random(seed), are_silent=how == "pause"), how)
     cluster.wait(ALLOWED_S * (how == "pause"))
     # By now no node takes them for heard lately, though a packet may only now come to their link.
     cluster.wiring.long_silent.update(cluster.fabric.switches)
