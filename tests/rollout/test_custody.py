@@ -209,7 +209,9 @@ def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_lea
     expect_counting_to_go_on(cluster)
 
 
-@pytest.mark.xfail(reason="They wait for the writes that only the owner has.", raises=AssertionError, strict=True)
+@pytest.mark.xfail(
+    reason="They wait for the writes that only the owner has.", raises=AssertionError, strict=True
+)
 def test_flows_go_on_while_only_the_leader_can_reach_an_owner_that_is_ahead_of_its_standby():
     cluster = counting_cluster()
     owner, standby = holders(cluster)
