@@ -14,6 +14,7 @@ from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason
 from tasuki.place import Network, first_limits
 from tasuki.rollout import Compiled, CompileJob
+from tests.split.test_replication import SESSION_TO_PORT_3, cloning_on_a_later_pass
 from tests.support.cluster import FABRIC, deployment
 from tests.support.programs import replicating
 from tests.support.programs.samples import OUT, SCRATCH
@@ -244,3 +245,18 @@ def test_every_bank_is_loaded_as_a_switch_would_before_the_version_is_built():
             raise UnsupportedError("No bank loads.")
 
     assert "No bank loads." in compiled(deployment(10), target=Choosy).reasons[0].message
+
+
+def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again():
+    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
+    entries = {"clone_session_entries": [SESSION_TO_PORT_3]}
+    document = {**deployment(10), "program": json.loads(source), "entries": entries}
+    assert compiled(document).reasons[0].code == "unsupported"
+
+    request, old = read_request("a", json.dumps(document).encode()), compiled(deployment(10)).build
+    limits, old = first_limits(Network(FABRIC), request.service), replace(old, compiler=0)
+    job = CompileJob("a@0", "a", 1, request.digest, limits, (old,), 0.2, own_build=old)
+    again = compile_version(job, request, {}, Segment)
+    assert [each.code for each in again.build.chain.warnings] == ["later_clones_dropped"]
+    assert again.build.was_misread and not old.was_misread
+    assert compiled(document, again).build.programs == again.build.programs

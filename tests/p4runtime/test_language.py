@@ -79,11 +79,28 @@ def test_from_the_source_single_entries_are_const_and_priorities_are_as_written(
             program=compile_p4(language.SOURCE), p4info=None, entries={"table_entries": [kind_row(2, 9)]}
         )
 
+    with pytest.raises(TasukiError, match="const"):
+        client.write(switch.name, delete=[kind_row(2, 2)])
+
     between = {"table": "ingress.priorities", "priority": 20, "action_name": "ingress.by_priority"}
     client.write(switch.name, insert=[between | {"action_params": {"mark": 2}}])
     assert [marks(switch, kind=n).by_priority for n in (3, 1)] == [3, 2]
     described = {each.preamble.alias: each for each in controller.get_pipeline().p4info.tables}["kinds"]
     assert (described.size, described.is_const_table, described.has_initial_entries) == (4, False, True)
+
+
+@needs_p4c
+@pytest.mark.parametrize("keep_entries", [None, True])
+@pytest.mark.parametrize("write", [(DELETE, kind(2, 2)), (MODIFY, kind(2, 9))])
+def test_an_entry_that_an_edit_makes_const_is_the_programs_again(new_switch, write, keep_entries):
+    switch = new_switch(**KEYS)
+    assert switch.primary().write(write, (INSERT, kind(3, 3))) == ["OK"] * 2
+    keys = {"program": compile_p4(language.SOURCE), "p4info": None, "keep_entries": keep_entries}
+    assert switch.rig.client.plan(switch.name, document(switch.vni, **keys)).discarded == {"ingress.kinds": 1}
+    switch.deploy(**keys)
+    assert [marks(switch, kind=n).by_kind for n in (1, 2, 3)] == [1, 2, 3]
+    with pytest.raises(TasukiError, match="const"):
+        switch.rig.client.write(switch.name, delete=[kind_row(2, 2)])
 
 
 @pytest.mark.parametrize(

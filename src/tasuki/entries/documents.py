@@ -72,7 +72,10 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
     # The reader makes the schema's other checks, and making them twice would take a third of a write's time.
     if schema.tables[row.table].has_selector and len(row.actions) > schema.most_calls[row.table]:
         raise InputError(f"an entry may have {schema.most_calls[row.table]} actions")
-    key = items.row_key(reader.match(row), reader.priority(row))
+    match, priority = reader.match(row), reader.priority(row)
+    if schema.tables[row.table].is_const(match, priority):
+        raise InputError("the entry is const")
+    key = items.row_key(match, priority)
     if verb is Verb.DELETE:
         return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, None)
     reader.check_resources(row)

@@ -127,6 +127,8 @@ class _Merge:
         self._merged = Merged(Catalog(self._schema, self._base), SetAside(self._origin, {}))
         self._result = Contents()
         """The new version's items. They are only for looking up and for measuring."""
+        self._const_rows: dict[Space, Rows] = {}
+        """The program's own, in tables whose other rows can be written. They win over any write."""
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def run(self) -> Steps[Merged]:
@@ -168,6 +170,8 @@ class _Merge:
         edit, spaces = self._edit, item_spaces(self._schema, space)
         if any(space in each.writes for each in edit.undone):
             return False
+        if self._has_const_rows(space):
+            return False
         if not self._schema.is_writable(space):  # Const entries are the program's.
             return all(edit.given.base.get(each) == self._latest.base.get(each) for each in spaces)
         if edit.file is edit.last_file:
@@ -203,6 +207,10 @@ class _Merge:
             layer = writes | present if self._origin.is_writable(space) else writes
         else:
             rows, layer = dict(file), writes
+        if self._has_const_rows(space):
+            given = yield from rows_in(edit.given.base, self._schema, space)
+            self._const_rows[space] = {key: row for key, row in given.items() if self._is_const(space, key)}
+            rows |= self._const_rows[space]
         followed = yield from self._follow(space, layer, before, file)
         if edit.mode is not Mode.REPLACE:
             yield from self._put_on_top(space, rows, followed, before, file)
@@ -215,6 +223,14 @@ class _Merge:
                     rows, (yield from self._ranks(space, rows, present, before, file))
                 )
             yield from self._lay_out(space, rows, present)
+
+    def _has_const_rows(self, space: Space) -> bool:
+        table = self._schema.tables.get(space.name)
+        return space.kind is Kind.ROW and table is not None and bool(table.const_rows)
+
+    def _is_const(self, space: Space, key: bytes) -> bool:
+        table = self._schema.tables[space.name]
+        return table.is_const(*items.unpack_row_key(key, table))
 
     def _file_rows(self, space: Space) -> Steps[Rows]:
         edit = self._edit
@@ -264,6 +280,8 @@ class _Merge:
     ) -> tuple[bytes, Row | None]:
         """Convert a write. Of a const entry only the rates were written. Rates go with their meter."""
         new_key = follower.key(space, key, file)
+        if const := self._const_rows.get(space, {}).get(new_key):
+            return new_key, replace(const, rates=row.rates, cell=row.cell) if row else const
         if row is None:
             if not self._schema.is_writable(space):
                 raise CannotFollowError("the table has const entries")
@@ -366,6 +384,8 @@ class _Merge:
             if key in followed:
                 new_key, row = followed[key]
                 is_whole = written is None or row is None or written.rates == row.rates
+                const = self._const_rows.get(space, {}).get(new_key)
+                is_whole &= const is None or (written is not None and written.body == const.body)
                 stays = is_whole and are_alike(row, rows.get(new_key))
                 if stays and not are_alike(row, file.get(new_key)):
                     continue
