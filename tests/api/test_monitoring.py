@@ -1,6 +1,7 @@
 """The metrics, and the alerts and dashboard in examples/monitoring that read them."""
 
 import json
+import math
 import re
 import shutil
 import subprocess
@@ -43,6 +44,12 @@ def metrics(rig):
 def test_drops_are_counted_by_deployment_and_reason(metrics):
     labels = {"deployment": "watched", "tenant": "", "reason": "program"}
     assert [sample.value for sample in samples_of(metrics) if sample.labels == labels] == [2]
+
+
+def test_counts_have_their_age_and_their_gaps(metrics):
+    values = {each.name: each.value for each in samples_of(metrics) if each.labels.get("deployment")}
+    assert 0 < values["tasuki_deployment_counts_age_seconds"] < math.inf
+    assert values["tasuki_deployment_count_gaps_total"] == 0
 
 
 def test_alerts_and_dashboard_read_only_metrics_that_exist(metrics):

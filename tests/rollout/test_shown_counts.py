@@ -4,9 +4,9 @@ from collections import Counter
 
 import pytest
 
-from tasuki.control.views import PacketCounts, drops
+from tasuki.control.views import Counts, PacketCounts, drops
 from tasuki.forwarding import NodeMachine
-from tasuki.rollout import RouteBatch, has_overdue_drops, stale_counts_s
+from tasuki.rollout import RouteBatch, Situation, has_overdue_drops
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links, send_across
 from tests.rollout.test_partitions import RACKS, idle
@@ -15,6 +15,10 @@ from tests.rollout.test_slow_workers import SlowJobs
 
 def shown(cluster: Scenario) -> Counter[str]:
     return PacketCounts().of(cluster.situation, cluster.leader.reconciler.stored)["a"]
+
+
+def stale_counts_s(situation: Situation, deployment: str) -> float | None:
+    return Counts({}, situation.counted).ages(situation, deployment)["stale_counts_s"]
 
 
 def restart_the_racks(cluster: Scenario) -> None:
@@ -101,8 +105,9 @@ def test_they_say_so_until_what_the_rack_has_counted_meanwhile_is_shown(is_misse
         rack.stirred = True
         idle(cluster, 0.5)
     for _ in range(20):
-        entered = counts.of(cluster.situation, cluster.leader.reconciler.stored)["a"]["entered"]
-        assert entered == len(cluster.promises.packets) or stale_counts_s(cluster.situation, "a") > 19
+        summed = counts.of(cluster.situation, cluster.leader.reconciler.stored)
+        is_whole = summed["a"]["entered"] == len(cluster.promises.packets)
+        assert is_whole or summed.ages(cluster.situation, "a")["stale_counts_s"] > 19
         cluster.tick(lambda: None)
     assert stale_counts_s(cluster.situation, "a") is None
 
@@ -163,7 +168,7 @@ def test_counts_are_not_stale_for_a_rack_that_is_dead():
 
 
 def age_s(cluster: Scenario) -> float:
-    return cluster.now_s - cluster.leader.reconciler.counts_stored_until_s
+    return cluster.now_s - cluster.leader.reconciler.counted.until_s
 
 
 def test_stored_counts_are_dated_by_the_reports_that_they_hold():
@@ -243,12 +248,14 @@ def test_counts_are_dated_by_a_racks_last_report_and_not_by_when_it_was_missed()
 
 def test_drops_say_that_they_are_stale_as_a_status_does():
     cluster = new_leader_with_a_rack_long_unheard()
-    rows = drops(cluster.situation, {name: Counter(too_big=1) for name in "ab"}, None)
+    counts = Counts({name: Counter(too_big=1) for name in "ab"}, cluster.situation.counted)
+    rows = drops(cluster.situation, counts, None)
     assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False, None: True}
 
 
 def test_so_they_do_where_no_drop_is_known_yet():
-    rows = drops(new_leader_with_a_rack_long_unheard().situation, {}, None)
+    situation = new_leader_with_a_rack_long_unheard().situation
+    rows = drops(situation, Counts({}, situation.counted), None)
     assert {(row.deployment, row.packets) for row in rows if row.stale_counts_s >= 19} == {
         ("a", 0),
         (None, 0),

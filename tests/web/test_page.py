@@ -121,6 +121,7 @@ def test_a_rollout_appears_with_a_lane_for_each_switch(page, visit, rig):
 def test_drops_are_counted_by_reason(page, visit, rig):
     rig.deploy("app", vni := rig.vni())
     visit(view="drops")
+    expect(page.locator("main")).to_contain_text(re.compile(r"Age of counts\s*\d+ s"))
     rig.send(vni, samples.frame(b=1), 3)
     expect(fact(page, "Dropped by programs")).to_have_text("3")
     expect(page.get_by_role("row").filter(has_text="app")).to_contain_text("100%")

@@ -72,8 +72,10 @@ class Drops(Document):
     tenant: str | None
     reason: str
     packets: int
+    counts_age_s: float | None = None
     stale_counts_s: float | None = None
-    """As in its deployment's status."""
+    count_gaps: int = 0
+    """These three are as in its deployment's status."""
 
 
 class Refusal(Document):

@@ -109,8 +109,12 @@ class Deployment(Document):
     queued_packet_ins: int = 0
     queued_digests: int = 0
     """These two wait on the nodes for a controller at present."""
+    counts_age_s: float | None = None
+    """The counts may lack what has happened in this time, and nothing earlier. Null if that is unknown."""
     stale_counts_s: float | None = None
-    """Set if the counts are over 5 s behind: for at least so long, a node that counts has not been heard."""
+    """The same age, but only if it is over the promised 5 s. It is set too if the age is unknown."""
+    count_gaps: int = 0
+    """How often a restore may have left packets out of the counts for good. Nobody knows how many."""
     register_losses: int
     """How often a failure may have cost register writes."""
     stranded: tuple[Reason, ...]

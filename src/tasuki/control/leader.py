@@ -213,13 +213,12 @@ class Leader:
         return self._wait_for_drops.withholds(now_s, is_behind=is_behind, is_overdue=is_overdue)
 
     def deaf_s(self) -> float:
-        """Say for how long the nodes' counts have not been getting into the store."""
-        unstored_s = self._now_s() - self._reconciler.counts_stored_until_s
-        return max(self._freshness.deaf_s(time.monotonic()), unstored_s)
+        """Say for how long some nodes' news has been stuck in a controller, or has had none to bring it."""
+        return self._freshness.deaf_s(time.monotonic())
 
     def _stored_age_s(self) -> float:
         """A frozen leader stores nothing, so there is nothing to wait for."""
-        return 0.0 if self.frozen else self._now_s() - self._reconciler.counts_stored_until_s
+        return 0.0 if self.frozen else self._now_s() - self._reconciler.counted.until_s
 
     # Asking
 

@@ -33,9 +33,8 @@ from tasuki.rollout.clock import SteadyClock
 from tasuki.rollout.freshness import (
     Freshness,
     WaitForDrops,
+    counts_age_s,
     has_overdue_drops,
-    stale_counts_s,
-    stale_ownerless_counts_s,
 )
 from tasuki.rollout.generations import admits_packets, still_carrying
 from tasuki.rollout.jobs import (
@@ -133,6 +132,7 @@ __all__ = [
     "add_cells",
     "admits_packets",
     "buffers_begun_packets",
+    "counts_age_s",
     "custody",
     "forecast",
     "has_overdue_drops",
@@ -146,8 +146,6 @@ __all__ = [
     "phases_of",
     "reconciler",
     "restoring",
-    "stale_counts_s",
-    "stale_ownerless_counts_s",
     "still_carrying",
     "stopping",
     "tenancy",

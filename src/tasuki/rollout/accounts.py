@@ -223,6 +223,11 @@ def inside(counts: Counter[str]) -> int:
     return counts["entered"] + counts["replicated"] - (counts["delivered"] + drops - counts[SHED_EXCESS])
 
 
+def balance_of(state: State, generation: Generation) -> int:
+    """Return how many packets are inside a generation, by the nodes' last reports, and not counted as lost."""
+    return sum(tally.balances.get(generation.number, 0) for tally in state.tallies.values()) - generation.lost
+
+
 def report_count_gap(situation: Situation, deployment: str, why: str) -> None:
     """Report that a deployment's packet counts may lack packets, and that nobody can know how many."""
     add_to_totals(situation.state, deployment, count_gaps=1)

@@ -499,8 +499,10 @@ def sweep(situation: Situation) -> None:
     for (node, deployment), every_s in intervals_s.items():
         last = earlier.get((node, deployment))
         standing = _next_sweep(situation, last, every_s)
-        if last and (last.has_dropped or 0 < last.order <= situation.observed.reports[node].revision):
-            standing = dataclasses.replace(standing, has_dropped=True)
+        if last:
+            is_done = 0 < last.order <= situation.observed.reports[node].revision
+            until_s = last.drops_until_s if is_done else last.dropped_until_s
+            standing = dataclasses.replace(standing, dropped_until_s=until_s)
         latest[node, deployment], orders[node][deployment] = standing, standing.order
     for node in sorted({node for node, _ in (*earlier, *latest)}):
         if orders[node] != state.node(node).sweeps:
@@ -528,7 +530,11 @@ def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None
             )
         if deployment in swept - undecided:
             held_up_s = max(held_up_s, now_s - policy.sweep_for_silent_every_s)
-        backlogs[deployment] = Backlog(held_up_s, now_s, deployment in undecided)
+        first_sent_s = earlier.uncounted_since_s if earlier else held_up_s - policy.noticing_silence_s
+        dropped_s = min(each.dropped_until_s for place, each in sweeps.items() if place[1] == deployment)
+        backlogs[deployment] = Backlog(
+            held_up_s, now_s, deployment in undecided, max(first_sent_s, dropped_s)
+        )
     situation.memory.backlogs = backlogs
 
 
@@ -540,14 +546,14 @@ def _next_sweep(situation: Situation, last: Sweep | None, every_s: float) -> Swe
     """
     policy, now_s = situation.policy, situation.now_s
     if last is None:
-        return Sweep(-situation.state.next_serial(), now_s, is_first=True)
+        return Sweep(-situation.state.next_serial(), now_s, now_s, is_first=True)
     if last.is_first and every_s < policy.sweep_every_s:
         due_s = max(last.at_s + policy.first_sweep_for_silent_s, now_s + policy.probes_answered_within_s)
-        return Sweep(last.order, due_s - every_s)
+        return Sweep(last.order, due_s - every_s, last.ordered_s)
     if now_s < last.at_s + every_s:
         return last
     number = situation.state.next_serial()
-    return Sweep(-number if last.is_first else number, now_s)
+    return Sweep(-number if last.is_first else number, now_s, now_s, drops_until_s=last.ordered_s)
 
 
 def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], float], set[tuple[str, str]]]:

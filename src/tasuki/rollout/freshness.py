@@ -1,76 +1,89 @@
-"""Whether a leader's counts may be shown.
+"""How old a leader's counts are, and whether they may be shown.
 
-They are saved every second even while the planner is busy, so a slow planner does not age them. Two things
-do. The leader may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a node may
-have failed, and what it took with it is not yet known. The dead links mostly tell, and otherwise the end of
-the repair. And since only stored counts are shown, they also age while the store or the leader stands still.
+Only stored counts are shown. Their **age** is the time since the last moment of which they are known to lack
+nothing. It is worked out from the very reports that those counts came from. So delays that follow one another
+add up, and no later good news can make old counts look fresh. Those reports lack three things:
+
+- what a node has counted since it was last heard,
+- what a failure has taken, until its links are reported,
+- buffered packets, until they have arrived or a sweep has dropped them.
+
+Counts are saved every second even while the planner is busy. A leader that knows them to be late withholds
+them for a moment. It may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a
+node may have failed, and what it took with it is not yet known.
 
 Such a loss is dated in one of two ways. A repair that is under way has an age. A failure that waits for a
 stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last
 known to be counted.
 
-Buffered packets that turn out to have no path are dropped only once new routes have shown that. If those
-are slow, their count is late too.
-
-None of this is waited for without end, since a status holds more than counts. One whose counts are older than
-promised then says so. A leader that hears no controller has no good count at all, and answers only callers
-who have agreed to that.
+None of this is waited for without end, since a status holds more than counts. A leader that hears no
+controller has no good count at all, and answers only callers who have agreed to that.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
-from tasuki.rollout.accounts import silent_since_s
+from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.rollout.accounts import balance_of, silent_since_s
 from tasuki.rollout.buffering import is_undecided
 from tasuki.rollout.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Stage
+from tasuki.rollout.situation import Counted, Situation
+from tasuki.rollout.state import Generation, Stage
+
+# The age of counts
 
 
-def stale_counts_s(situation: Situation, deployment: str, deaf_s: float = 0.0) -> float | None:
-    """Say for how long some of a deployment's counts have been missing, or None if they are within bounds.
-
-    A silent node may be counting unheard. A dead one is not, but what it took with it may be unknown.
-    The counts of one that this leader has never heard are never called fresh.
-    """
-    observed, missing_s, is_undated = situation.observed, deaf_s, False
-    if (held_up_s := _undecided_since_s(situation, deployment)) is not None:
-        missing_s = max(missing_s, situation.now_s - held_up_s + situation.policy.noticing_silence_s)
-    for generation in situation.state.generations_of(deployment):
-        if generation.stage is Stage.PENDING:
-            continue
-        for rack in set(situation.endpoints_of(generation)) - generation.invited:
-            if situation.holds(rack, generation):  # Its reports can stop before it is found to be silent.
-                missing_s = max(missing_s, situation.now_s - observed.heard_s[rack])
-        is_open = generation.stage is Stage.COMMITTED
-        counting = {*situation.endpoints_of(generation), *(generation.routing.carrying if is_open else ())}
-        for node in counting & observed.gaps.keys():
-            if (unstored_s := _unstored_s(situation, node)) is not None:
-                missing_s = max(missing_s, unstored_s)
-                is_undated |= observed.gaps[node].heard_s is None
-        unheard = counting & observed.down.keys()
-        if not (unheard and is_hit(situation, generation) and lost_packets(situation, generation) is None):
-            unheard -= observed.dead
-        for node in unheard:
-            missing_s = max(missing_s, situation.now_s - silent_since_s(situation, node, situation.state))
-            is_undated |= node not in observed.reports
-    if is_undated:
-        return max(missing_s, situation.policy.counts_within_s)
-    return missing_s if missing_s > situation.policy.counts_within_s else None
-
-
-def _unstored_s(situation: Situation, node: str) -> float | None:
-    """Say how old a node's stored counts are, if it was silent, and what it has said since is not stored."""
-    gap = situation.observed.gaps[node]
-    if gap.ended_s <= situation.counted.until_s:
+def counts_age_s(counted: Counted, deployment: str, now_s: float) -> float | None:
+    """Return the age of a deployment's stored counts, or None if this leader has stored none yet."""
+    if (then := counted.basis) is None:
         return None
-    reports_often = node in situation.fabric.endpoints and situation.observed.reports[node].generations
-    if reports_often and gap.heard_s is not None:
-        return situation.now_s - gap.heard_s
-    if gap.missed_s is None:
-        return None  # It had nothing to say.
-    return situation.now_s - gap.missed_s + situation.policy.noticing_silence_s
+    gaps_s = _unheard_racks_s(then) if deployment == NO_DEPLOYMENT else _gaps_s(then, deployment)
+    unnoticed_s = min(counted.until_s, then.now_s - then.policy.noticing_silence_s)
+    return max(0.0, now_s - min([unnoticed_s, *gaps_s]))
+
+
+def _unheard_racks_s(then: Situation) -> Iterator[float]:
+    """Any rack that is silent may be counting drops that are no deployment's."""
+    for rack in then.fabric.endpoints.keys() & (then.observed.down.keys() - then.observed.dead):
+        yield silent_since_s(then, rack, then.state)
+
+
+def _gaps_s(then: Situation, deployment: str) -> Iterator[float]:
+    """Yield each time from which something was missing in a deployment's counts."""
+    generations, backlog = then.state.generations_of(deployment), then.memory.backlogs.get(deployment)
+    held_up_s = [then.observed.held_up_since_s.get(each.number, math.inf) for each in generations]
+    first_held_up_s = min(held_up_s, default=math.inf)
+    if backlog is None:  # The planner has yet to see any buffered packets.
+        yield first_held_up_s - then.policy.noticing_silence_s
+    elif first_held_up_s < math.inf or any(balance_of(then.state, each) > 0 for each in generations):
+        yield backlog.uncounted_since_s  # Packets that no node reports may be between two buffers.
+    for generation in generations:
+        if generation.stage is not Stage.PENDING:
+            yield from _unheard_since_s(then, generation)
+
+
+def _unheard_since_s(then: Situation, generation: Generation) -> Iterator[float]:
+    """A silent node may be counting unheard. A dead one is not, but what it took with it may be unknown."""
+    observed, racks = then.observed, set(then.endpoints_of(generation))
+    for rack in racks - generation.invited:
+        if then.holds(rack, generation):  # Its reports can stop before it is found to be silent.
+            yield observed.heard_s[rack]
+    is_open = generation.stage is Stage.COMMITTED
+    counting = racks.union(generation.routing.carrying if is_open else ())
+    if generation.release is None:  # It stands for routes that a restore has ended.
+        counting = set(generation.unheard)
+    unheard = counting & observed.down.keys()
+    is_troubled = unheard or (is_open and generation.number in observed.troubled)
+    if not (is_troubled and is_hit(then, generation) and lost_packets(then, generation) is None):
+        unheard -= observed.dead
+    elif generation.number in observed.troubled:
+        yield observed.troubled_since_s[generation.number] - then.policy.noticing_silence_s
+    for node in unheard:
+        yield silent_since_s(then, node, then.state)
+
+
+# Withholding them
 
 
 def _undecided_since_s(situation: Situation, deployment: str) -> float | None:
@@ -108,20 +121,6 @@ class WaitForDrops:
         withholds = is_behind or (is_overdue and now_s < since_s + self._policy.show_counts_every_s)
         self._withheld_since_s = since_s if withholds else math.inf
         return withholds
-
-
-def stale_ownerless_counts_s(situation: Situation) -> float | None:
-    """Say the same of the drops that are no deployment's. Any rack that is silent may be counting those."""
-    observed, within_s, missing_s = situation.observed, situation.policy.counts_within_s, None
-    for rack in situation.fabric.endpoints.keys() & (observed.down.keys() - observed.dead):
-        silent_s = situation.now_s - silent_since_s(situation, rack, situation.state)
-        if silent_s > within_s or rack not in observed.reports:
-            missing_s = max(missing_s or within_s, silent_s)
-    for rack in situation.fabric.endpoints.keys() & observed.gaps.keys():
-        unstored_s = _unstored_s(situation, rack)
-        if unstored_s is not None and (unstored_s > within_s or observed.gaps[rack].heard_s is None):
-            missing_s = max(missing_s or within_s, unstored_s)
-    return missing_s
 
 
 class Freshness:

@@ -206,8 +206,8 @@ class _Write:
     state: State
     outcomes: dict[int, object] = field(default_factory=dict)
     planned: Planned | None = None
-    counted_s: float | None = None
-    """When the reports were known whose counts it takes in, if it does."""
+    counted: Counted | None = None
+    """The reports whose counts it takes in, if it does."""
 
 
 class Reconciler:
@@ -253,8 +253,9 @@ class Reconciler:
 
         self._write: _Write | None = None
         self._counts_saved_s = self._counted_s = -float("inf")
-        # The counts in `stored` and in `state` are those of the reports that were known at these times.
-        self.counts_stored_until_s = self._counts_in_force_s = self._reports_trusted_s = now_s
+        # The reports whose counts are in `stored`, and those whose counts are in `state`.
+        self._counts_stored = self._counts_in_force = Counted(now_s)
+        self._reports_trusted_s = now_s
         self._undecided_since_s: dict[str, float] = {}
         self._has_told_all = False
         self._has_new_events = False
@@ -274,7 +275,7 @@ class Reconciler:
     @property
     def counted(self) -> Counted:
         """What the counts in `stored` lack."""
-        return Counted(self.counts_stored_until_s, self._undecided_since_s)
+        return replace(self._counts_stored, undecided_since_s=self._undecided_since_s)
 
     @property
     def is_idle(self) -> bool:
@@ -510,7 +511,7 @@ class Reconciler:
         if not self._timing.note_step(situation):
             situation = replace(situation, focus=planner.changing(situation))
         hit = self._hit_before_step = Damage(situation).hit
-        counted_s = self._date_of_reports_s()
+        until_s, reports = self._date_of_reports_s(), situation
         with self._memory.undone_on_failure():
             state = yield from planner.step(situation)
             yield from until(lambda: self._write is None)
@@ -520,9 +521,15 @@ class Reconciler:
         self._put_off_claims(was_slow=took_s >= self.policy.slow_step_s)
         if self.state is not situation.state:
             state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
-            counted_s = self._date_of_reports_s()
+            until_s, reports = self._date_of_reports_s(), self.situation()
         if not self.frozen:
-            self._begin_write(_Write(state, planned=Planned(situation.now_s, hit), counted_s=counted_s))
+            counted = self._counted_from(reports, state, until_s)
+            self._begin_write(_Write(state, planned=Planned(situation.now_s, hit), counted=counted))
+
+    def _counted_from(self, reports: Situation, state: State, until_s: float) -> Counted:
+        """Keep the reports from which a state takes its counts. The age of the counts follows from them."""
+        memory = Memory(backlogs=self._memory.backlogs)
+        return Counted(until_s, basis=replace(reports, state=state, memory=memory))
 
     def _save_counts_during_a_step(self) -> None:
         """Keep the counts that clients are shown from ageing while the planner waits for a worker.
@@ -534,14 +541,15 @@ class Reconciler:
         if not self._timing.has_step_lasted(self._now_s, self.policy.tick_s):
             return
         state = accounts.with_latest_counts(self.state, self._observed)
+        counted = self._counted_from(self.situation(), state, self._date_of_reports_s())
         if accounts.have_tallies_moved(self._durable, state):
-            self._write = _Write(state, counted_s=self._date_of_reports_s())
+            self._write = _Write(state, counted=counted)
             self._outputs.append(Save(self._durable, state))
         else:
-            self.counts_stored_until_s = self._counts_in_force_s = self._date_of_reports_s()
+            self._counts_stored = self._counts_in_force = counted
 
     def _date_of_reports_s(self) -> float:
-        return self._now_s if self._now_s >= self._reports_trusted_s else self._counts_in_force_s
+        return self._now_s if self._now_s >= self._reports_trusted_s else self._counts_in_force.until_s
 
     def _are_counts_due(self) -> bool:
         return not 0 <= self._now_s - self._counts_saved_s < self.policy.save_counts_every_s
@@ -587,10 +595,10 @@ class Reconciler:
         if write is None:
             raise RuntimeError("No save is under way.")
         before, self.state = self.state, write.state
-        if write.counted_s is not None:
-            self._counts_in_force_s = max(self._counts_in_force_s, write.counted_s)
+        if write.counted and write.counted.until_s >= self._counts_in_force.until_s:
+            self._counts_in_force = write.counted
         if not has_unsaved_counts:
-            self.counts_stored_until_s = self._counts_in_force_s
+            self._counts_stored = self._counts_in_force
         if write.planned:
             self._note_undecided(has_unsaved_counts=has_unsaved_counts)
         if is_saved:

@@ -146,9 +146,7 @@ def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
     """Count as lost what has entered and not come out, unless later routes have it in their books."""
     state = situation.state
     lost = accounts.inside(accounts.packet_counts(state)[deployment])
-    for generation in state.generations_of(deployment):
-        balances = (tally.balances.get(generation.number, 0) for tally in state.tallies.values())
-        lost -= sum(balances) - generation.lost
+    lost -= sum(accounts.balance_of(state, each) for each in state.generations_of(deployment))
     if lost > 0:
         add_to_totals(state, deployment, counts={"switch_failure": lost})
         message = f"Up to {lost} packets were lost in the restore."

@@ -26,19 +26,8 @@ _KEPT_SENDERS = 1 << 16
 _NOBODY = frozenset[str]()
 _KEPT_OUTLINES = 1 << 15
 _KEPT_DETOURS = 1024
-# Longer than a rack that has ports goes without a report.
-_GAP_IN_REPORTS_S = 3.0
 # Packets may wait for one dead backup after another before they are buffered.
 _TRYING_BACKUPS_S = 3.0
-
-
-@dataclass(frozen=True, slots=True)
-class Gap:
-    """A time with no report from a node. It was heard before it, if ever, and may have been missed in it."""
-
-    heard_s: float | None
-    missed_s: float | None
-    ended_s: float
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -58,8 +47,6 @@ class Observed:
     """Those of them whose process has ended, by the word of its supervisor. They will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
-    gaps: Mapping[str, Gap] = field(default_factory=dict)
-    """Each node's latest."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
     """The last report of each node's previous boot, which the planner may not have seen."""
     is_complete: bool = False
@@ -76,6 +63,8 @@ class Observed:
     """For each generation, the live nodes that hold it and have seen nothing go wrong with it."""
     troubled: frozenset[int] = frozenset()
     """The generations with a cut link or buffered packets on any node. Most often there are none."""
+    troubled_since_s: Mapping[int, float] = field(default_factory=dict)
+    """When each of those was first reported so."""
     held_up_since_s: Mapping[int, float] = field(default_factory=dict)
     """For each generation with buffered packets, when the first sign came of what holds them up."""
     latest_revision: int = 0
@@ -130,7 +119,6 @@ class Observer:
         self._down: dict[str, float] = {}
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
-        self._gaps: dict[str, Gap] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless: dict[int, frozenset[str]] = {}
         self._troubles: dict[str, set[int]] = {}
@@ -153,7 +141,6 @@ class Observer:
                 down=dict(self._down),
                 dead=frozenset(self._dead),
                 back=dict(self._back),
-                gaps=dict(self._gaps),
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
                 news=self._news,
@@ -163,6 +150,7 @@ class Observer:
                 senders=(self._forgotten_senders, self._senders),
                 faultless=dict(self._faultless),
                 troubled=frozenset[int]().union(*self._troubles.values()),
+                troubled_since_s=self._troubled_since_s,
                 held_up_since_s=self._held_up_since_s,
                 latest_revision=self._latest_revision,
                 is_outranked=self._is_outranked,
@@ -184,8 +172,6 @@ class Observer:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
         else:
-            if node in self._down or now_s > self._heard_s.get(node, now_s) + _GAP_IN_REPORTS_S:
-                self._gaps[node] = Gap(self._heard_s.get(node), self._down.get(node), now_s)
             self._reports[node], self._heard_s[node] = report, now_s
             self._note_sender(node)
             self._dead.discard(node)
@@ -293,33 +279,46 @@ class Setback:
 class Sweep:
     """The number that a node was given, and the time from which the next sweep is due.
 
-    It `has_dropped` once the node has carried out one that drops packets.
+    A sweep drops what the one before it found. So the one that was ordered at `ordered_s` drops the packets
+    from before `drops_until_s`. Those from before `dropped_until_s` are gone, by the node's own word.
     """
 
     order: int
     at_s: float
+    ordered_s: float
     is_first: bool = False
-    has_dropped: bool = False
+    drops_until_s: float = -math.inf
+    dropped_until_s: float = -math.inf
+
+    @property
+    def has_dropped(self) -> bool:
+        return self.dropped_until_s > -math.inf
 
 
 @dataclass(frozen=True, slots=True)
 class Backlog:
     """Since when a deployment has had packets held up, on one node or another, and when it last had.
 
-    It is `undecided` while some may well have no path, and no sweep has dropped any of those yet.
+    It is `undecided` while some may well have no path, and no sweep has dropped any of those yet. None of
+    its packets was sent before `uncounted_since_s`.
     """
 
     held_up_s: float
     seen_s: float
     is_undecided: bool
+    uncounted_since_s: float
 
 
 @dataclass(frozen=True, slots=True)
 class Counted:
-    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age."""
+    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age.
+
+    `basis` is all that was known when they were taken in, if this leader has taken any in.
+    """
 
     until_s: float = math.inf
     undecided_since_s: Mapping[str, float] = field(default_factory=dict)
+    basis: "Situation | None" = None
 
 
 @dataclass(slots=True)

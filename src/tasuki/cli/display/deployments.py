@@ -1,5 +1,6 @@
 """Deployments, plans and rollouts."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -63,7 +64,7 @@ def overview(shown: Overview) -> Lines:
         yield "Nothing is deployed. Begin with `tasuki apply FILE`."
         return
     yield table(
-        ("NAME", "STATE", ">VERSION", ">SEGMENTS", ">BYTES", ">MTU", ">DELIVERED", ">DROPPED"),
+        ("NAME", "STATE", ">VERSION", ">SEGMENTS", ">BYTES", ">MTU", ">DELIVERED", ">DROPPED", ">AGE"),
         (
             (
                 d.name,
@@ -74,6 +75,7 @@ def overview(shown: Overview) -> Lines:
                 str(d.tenant_mtu_bytes),
                 d.delivered,
                 sum(d.drops.values()),
+                _age(d),
             )
             for d in shown.deployments
         ),
@@ -83,8 +85,8 @@ def overview(shown: Overview) -> Lines:
             yield plain(f"{each.name} is waiting for {each.waiting_for}.", "yellow")
         if each.lost_copies:
             yield plain(f"{each.name} has lost {counted(each.lost_copies, 'copy', 'copies')}.", "red")
-        if each.stale_counts_s:
-            yield plain(f"The counts of {each.name} are {_behind(each.stale_counts_s)}.", "yellow")
+        if each.stale_counts_s or each.count_gaps:
+            yield plain(f"The counts of {each.name} are {_soundness(each)}.", "yellow")
         if each.stranded:
             yield plain(f"{each.name} has no path for {counted(len(each.stranded), 'pair')} of ports.", "red")
 
@@ -116,8 +118,16 @@ def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Li
     )
 
 
-def _behind(stale_counts_s: float) -> str:
-    return f"{stale_counts_s:.0f} s behind, since some nodes cannot be heard"
+def _age(counts: api.Deployment | api.Drops) -> str:
+    return "unknown" if counts.counts_age_s is None else f"{math.ceil(counts.counts_age_s)} s"
+
+
+def _soundness(counts: api.Deployment | api.Drops) -> str:
+    """Say how old some counts are, and whether they lack packets for good."""
+    age = "of unknown age" if counts.counts_age_s is None else f"up to {_age(counts)} old"
+    if not counts.count_gaps:
+        return age
+    return f"{age}, and may lack an unknown number of packets after {counted(counts.count_gaps, 'restore')}"
 
 
 def _version(shown: api.Deployment) -> str:
@@ -149,7 +159,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             if shown.queued_packet_ins or shown.queued_digests
             else None,
         ),
-        ("counts", plain(_behind(shown.stale_counts_s), "yellow") if shown.stale_counts_s else None),
+        ("counts", plain(_soundness(shown), "yellow" if shown.stale_counts_s or shown.count_gaps else "")),
         (
             "registers",
             f"writes may have been lost {counted(shown.register_losses, 'time')}"
@@ -267,5 +277,8 @@ def events(found: Sequence[api.Event]) -> Lines:
 
 
 def drops(found: Sequence[api.Drops]) -> Lines:
-    rows = [(row.deployment, row.reason, row.packets, _MEANINGS.get(row.reason)) for row in found]
-    yield table(("DEPLOYMENT", "REASON", ">PACKETS", "MEANING"), rows) if rows else "No packet was dropped."
+    rows = [(row.deployment, row.reason, row.packets, _age(row), _MEANINGS.get(row.reason)) for row in found]
+    headings = "DEPLOYMENT", "REASON", ">PACKETS", ">AGE", "MEANING"
+    yield table(headings, rows) if rows else "No packet was dropped."
+    for name, row in {row.deployment: row for row in found if row.count_gaps}.items():
+        yield plain(f"The counts of {name} are {_soundness(row)}.", "yellow")

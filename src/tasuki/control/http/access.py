@@ -84,7 +84,7 @@ class RequestContext:
         return await self.leader.change(partial(repeats.once, self.keyed, decide))
 
     def packet_counts(self) -> Counts:
-        return self.server.packet_counts.of(self.situation, self.leader.stored)
+        return self.server.packet_counts.of(self.situation, self.leader.stored, deaf_s=self.leader.deaf_s())
 
     def full_name(self, name: str) -> str:
         return tenancy.full_name(self.tenant, name)

@@ -31,6 +31,10 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "metadata_bytes": ("The most that is added to a packet, tag included.", lambda d: d.metadata_bytes),
     "segments": ("The parts into which the program is split.", lambda d: d.segments),
     "lost_copies": ("Copies that a failure has taken.", lambda d: d.lost_copies),
+    "counts_age_seconds": (
+        "The age of its counts of packets, or +Inf if that is unknown.",
+        lambda d: math.inf if d.counts_age_s is None else d.counts_age_s,
+    ),
     "stale_counts_seconds": (
         "For how long some of its counts have been missing, or 0.",
         lambda d: d.stale_counts_s or 0,
@@ -43,6 +47,10 @@ _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] =
     "packets_entered": ("Packets that entered the fabric.", lambda d: d.entered),
     "packets_replicated": ("Packets that multicast and cloning added.", lambda d: d.replicated),
     "packets_delivered": ("Packets that left by a port.", lambda d: d.delivered),
+    "count_gaps": (
+        "Restores that may have left an unknown number of packets uncounted.",
+        lambda d: d.count_gaps,
+    ),
     "register_losses": ("Failures that may have cost register writes.", lambda d: d.register_losses),
 }
 

@@ -1,8 +1,11 @@
 """Deployments, their counts and their history."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
 from functools import partial
+from typing import TypedDict
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons
@@ -18,12 +21,11 @@ from tasuki.rollout import (
     State,
     Totals,
     Version,
+    counts_age_s,
     hosts_of,
     lost_copies,
     packet_counts,
     phases_of,
-    stale_counts_s,
-    stale_ownerless_counts_s,
     tenancy,
     version_key,
     waiting_for,
@@ -32,7 +34,6 @@ from tasuki.rollout.situation import Counted
 
 COUNTS_LAST_S = 0.25
 
-Counts = Mapping[str, Counter[str]]
 
 _FRAMES_LIMITED = Reason(
     "frames_limited",
@@ -42,39 +43,51 @@ _FRAMES_LIMITED = Reason(
 )
 
 
+class _Ages(TypedDict):
+    counts_age_s: float | None
+    stale_counts_s: float | None
+
+
+@dataclass(frozen=True, slots=True)
+class Counts:
+    """Each deployment's packets, with what their ages follow from. `deaf_s` is the leader's."""
+
+    packets: Mapping[str, Counter[str]]
+    counted: Counted
+    deaf_s: float = 0.0
+
+    def __getitem__(self, deployment: str) -> Counter[str]:
+        return self.packets.get(deployment, Counter())
+
+    def ages(self, situation: Situation, deployment: str) -> _Ages:
+        """Counts whose age is unknown are never called fresh."""
+        within_s = situation.policy.counts_within_s
+        if (age_s := counts_age_s(self.counted, deployment, situation.now_s)) is None:
+            return _Ages(counts_age_s=None, stale_counts_s=max(self.deaf_s, within_s))
+        age_s = round(max(age_s, self.deaf_s), 2)
+        return _Ages(counts_age_s=age_s, stale_counts_s=age_s if age_s > within_s else None)
+
+
 class PacketCounts:
     """Adding up every node's tally costs more than the rest of an answer, so many answers share one sum."""
 
     def __init__(self) -> None:
-        self._counts: Counts = {}
-        self._summed_s = 0.0
-        self._counted = Counted()
+        self._counts = Counts({}, Counted())
+        self._summed_s = -math.inf
 
-    def of(self, situation: Situation, stored: State) -> Counts:
+    def of(self, situation: Situation, stored: State, *, deaf_s: float = 0.0) -> Counts:
         """Only what is `stored` is shown, since a node and the leader may die together with the rest."""
-        is_recent = 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S
-        if not is_recent or self._has_caught_up(situation):
-            self._counts = packet_counts(stored, Damage(situation).known_losses())
-            self._summed_s, self._counted = situation.now_s, situation.counted
-        return self._counts
-
-    def _has_caught_up(self, situation: Situation) -> bool:
-        """Say whether counts have been stored since the sum, for want of which it may be called stale."""
-        then, now = self._counted, situation.counted
-        if then == now:
-            return False
-        if not then.undecided_since_s.keys() <= now.undecided_since_s.keys():
-            return True
-        return any(then.until_s < gap.ended_s <= now.until_s for gap in situation.observed.gaps.values())
+        if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
+            packets = packet_counts(stored, Damage(situation).known_losses())
+            self._counts, self._summed_s = Counts(packets, situation.counted), situation.now_s
+        return replace(self._counts, deaf_s=deaf_s)
 
 
-def deployment(
-    situation: Situation, shown: Deployment, counts: Counts, tenant: str | None, *, deaf_s: float = 0.0
-) -> api.Deployment:
+def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: str | None) -> api.Deployment:
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
-    packets = counts.get(shown.id, Counter())
     queues = state.tallies.queues.get(shown.id, {}).values()
+    packets, totals = counts[shown.id], state.totals.get(shown.id, Totals())
     is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
@@ -105,8 +118,9 @@ def deployment(
         lost_digests={reason: packets[reason] for reason in LOST_DIGESTS if packets[reason]},
         queued_packet_ins=sum(tally.queued_packet_ins.get(shown.id, 0) for tally in queues),
         queued_digests=sum(tally.queued_digests.get(shown.id, 0) for tally in queues),
-        stale_counts_s=stale_counts_s(situation, shown.id, deaf_s),
-        register_losses=state.totals.get(shown.id, Totals()).register_losses,
+        **counts.ages(situation, shown.id),
+        count_gaps=totals.count_gaps,
+        register_losses=totals.register_losses,
         stranded=reasons(current.routing.stranded if current else ()),
         warnings=reasons(warnings),
     )
@@ -153,16 +167,15 @@ def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.
     owners: list[tuple[str, str | None, str | None]] = [
         (d.id, d.name, d.tenant or None) for d in tenancy.deployments_of(situation.state, tenant)
     ]
-    stale_s = {key: stale_counts_s(situation, key) for key, _, _ in owners}
     if tenant is None:
         owners.append((NO_DEPLOYMENT, None, None))
-        stale_s[NO_DEPLOYMENT] = stale_ownerless_counts_s(situation)
     rows = []
     for key, name, owner in owners:
-        dropped = _dropped(counts.get(key, Counter()))
-        if stale_s[key] and not dropped:  # With no row, the answer would say that there are none.
+        dropped, ages = _dropped(counts[key]), counts.ages(situation, key)
+        gaps = situation.state.totals.get(key, Totals()).count_gaps
+        if (ages["stale_counts_s"] or gaps) and not dropped:  # With no row, it would say that there are none.
             dropped = {"no_path" if name else "unknown_vni": 0}
-        row = partial(api.Drops, deployment=name, tenant=owner, stale_counts_s=stale_s[key])
+        row = partial(api.Drops, deployment=name, tenant=owner, count_gaps=gaps, **ages)
         rows += [row(reason=reason, packets=packets) for reason, packets in dropped.items()]
     return rows
 

@@ -13,12 +13,11 @@ from tasuki.rollout import Deployment, intent, tenancy, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 
-AllowStale = Annotated[bool, Query(description="Answer even with no controller. See `stale_counts_s`.")]
+AllowStale = Annotated[bool, Query(description="Answer even with no controller. See `counts_age_s`.")]
 
 
 def _view(context: RequestContext, deployment: Deployment) -> api.Deployment:
-    counts, deaf_s = context.packet_counts(), context.leader.deaf_s()
-    return views.deployment(context.situation, deployment, counts, context.tenant, deaf_s=deaf_s)
+    return views.deployment(context.situation, deployment, context.packet_counts(), context.tenant)
 
 
 @router.get("/{name}")

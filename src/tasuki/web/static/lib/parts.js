@@ -170,3 +170,12 @@ export const noDeployments = () =>
     h("code", "tasuki apply FILE"),
     ", and it will appear here.",
   );
+
+/** Rows for `facts`: the age of the oldest of these deployments' counts, and any gaps in them. */
+export function factsOfCounts(deployments) {
+  const ageS = Math.max(0, ...deployments.map((each) => each.counts_age_s ?? Infinity));
+  const isStale = deployments.some((each) => each.stale_counts_s);
+  const age = ["Age of counts", ageS < Infinity ? `${Math.ceil(ageS)} s` : "unknown", isStale && "bad"];
+  const hasGaps = deployments.some((each) => each.count_gaps);
+  return hasGaps ? [age, ["Lost in a restore", "unknown", "bad"]] : [age];
+}

@@ -3,7 +3,17 @@
 import { get } from "../lib/api.js";
 import { h, patch } from "../lib/dom.js";
 import { byName, groupBy, number, percent, sum, words } from "../lib/format.js";
-import { deploymentLink, empty, facts, heading, meter, reason, section, table } from "../lib/parts.js";
+import {
+  deploymentLink,
+  empty,
+  facts,
+  factsOfCounts,
+  heading,
+  meter,
+  reason,
+  section,
+  table,
+} from "../lib/parts.js";
 
 // Nodes report twice a second, so a rate from one poll to the next would flicker.
 const RATE_WINDOW_S = 5;
@@ -55,7 +65,6 @@ export class DropsView {
     const total = (key) => sum(deployments.map((deployment) => deployment[key]));
     const faults = packetsOf(rows.filter(isFault));
     const stranded = deployments.filter((deployment) => deployment.stranded.length);
-    const staleS = Math.max(0, ...deployments.map((deployment) => deployment.stale_counts_s ?? 0));
     patch(
       this.root,
       heading("Drops"),
@@ -65,7 +74,7 @@ export class DropsView {
         ["Dropped by programs", number(packetsOf(rows) - faults)],
         ["Dropped otherwise", number(faults), faults > 0 && "bad"],
         ["Register losses", number(total("register_losses")), total("register_losses") > 0 && "bad"],
-        ["Counts are behind by", staleS ? `${Math.round(staleS)} s` : "5 s at most", staleS > 0 && "bad"],
+        ...factsOfCounts(deployments),
       ),
       stranded.map(({ name, stranded: reasons }) =>
         section(["No path now for ", deploymentLink(name)], reasons.map(reason)),

@@ -8,7 +8,7 @@ import {
   badge,
   choiceLinks,
   empty,
-  facts,
+  facts, factsOfCounts,
   heading,
   meter,
   noDeployments,
@@ -109,7 +109,8 @@ function listItem({ name, state, metadata_bytes }, current, budgetBytes) {
   };
 }
 
-function summary({ name, state, tenant_mtu_bytes, delivered, waiting_for, stranded, warnings }, explanation) {
+function summary(deployment, explanation) {
+  const { name, state, tenant_mtu_bytes, delivered, waiting_for, stranded, warnings } = deployment;
   const link = (view, title) => h("a", { href: addressOf({ view, deployment: name }) }, title);
   return [
     heading(h("span.name", name), badge(state), link("fabric", "Routes"), link("rollouts", "Rollouts")),
@@ -121,6 +122,7 @@ function summary({ name, state, tenant_mtu_bytes, delivered, waiting_for, strand
       ["Added bytes", [explanation.metadata_bytes, h("small", ` / ${explanation.budget_bytes}`)]],
       ["Tenant MTU", number(tenant_mtu_bytes)],
       ["Delivered", number(delivered)],
+      ...factsOfCounts([deployment]),
     ),
     stranded.length + warnings.length > 0 && section("Warnings", [...stranded, ...warnings].map(reason)),
     section("The carried header, cut by cut", headerChart(explanation)),
