@@ -21,6 +21,7 @@ from tasuki.cluster import RunningCluster, StateFolder
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.requests import Upgrade, ask
 from tasuki.cluster.service import ask_for_a_stop
+from tasuki.cluster.state import Role
 from tasuki.errors import ConflictError
 from tasuki.fabric import dump_fabric
 from tasuki.software import THIS_SOFTWARE
@@ -215,6 +216,15 @@ def test_a_stop_with_every_orchestrator_kept_down_says_that_nothing_is_saved(tmp
     with with_a_written_register(tmp_path) as (supervisor, rig):
         rig.cluster.stop("orchestrator-0")
     assert supervisor.returncode == 1
+
+
+@pytest.mark.parametrize("role", [Role.SWITCH, Role.CONTROLLER])
+def test_a_signal_wakes_paused_processes_before_it_gives_their_registers_up(tmp_path, role):
+    with with_a_written_register(tmp_path) as (supervisor, rig):
+        rig.cluster.signal(signal.SIGSTOP, *rig.cluster.processes(role))
+    assert supervisor.returncode == 0
+    with running_rig(tmp_path / "state") as rig:
+        assert held_by(rig, "app")[:5] == (1, {3: 7}, 1, 1, {})
 
 
 def test_a_request_waits_while_the_supervisor_becomes_another_version(tmp_path):

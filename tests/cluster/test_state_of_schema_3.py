@@ -5,14 +5,17 @@ whose mark a write has made 8. `held` has the mark 5, and is paused with a secon
 packets. The backup was then taken, and the folder left by a planned stop.
 """
 
+import asyncio
 import lzma
 import shutil
 from pathlib import Path
 
+from tasuki import store
 from tasuki.client import Client
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
 from tests.support.cluster import Rig, body, running_rig
+from tests.support.waiting import eventually
 
 WRITTEN = Path(__file__).parent / "state_of_schema_3"
 ACME_TOKEN = "tenant-1ambxh4xK6ZShNco_mGU7T_P7QXzQK8hm_bhpZ7rGy4"
@@ -38,7 +41,21 @@ def test_a_folder_that_a_planned_stop_left_resumes_with_its_registers_and_counte
             assert (shown.entered, shown.delivered, shown.drops, shown.register_losses) == (20, 20, {}, 0)
             assert rig.client.registers(name)[0].cells == {3: mark}
             assert rig.client.counters(name).arrays["ingress.seen"][0].packets == 20
+            assert not rig.client.counters(name).losses
         expect_both_to_carry_on(rig)
+
+
+def test_a_folder_that_a_crash_left_reports_that_its_counters_have_lost_counts(tmp_path):
+    """That version stored no counts of a copy that was running. Its backup is such a store, word for word."""
+
+    async def put_the_running_store_back() -> None:
+        async with store.open_store(f"sqlite:{tmp_path}/store.db") as opened:
+            await store.restore(opened, store.read_backup(WRITTEN / "running.backup"))
+
+    asyncio.run(put_the_running_store_back())
+    shutil.copy(WRITTEN / "blueprint.json", tmp_path)
+    with running_rig(tmp_path) as rig:
+        eventually(lambda: all(rig.client.counters(name).losses for name in ("acme.app", "held")))
 
 
 def test_a_backup_is_restored(tmp_path):
@@ -48,5 +65,7 @@ def test_a_backup_is_restored(tmp_path):
             == 0
         )
         for name in ("acme.app", "held"):
-            rig.client.wait_until_live(name, 1)
+            assert rig.client.wait_until_live(name, 1).count_gaps == 1
+            assert rig.client.counters(name).losses
+        assert "unknown number of packets" in tasuki("status", "held", "--state", tmp_path).stdout
         expect_both_to_carry_on(rig)

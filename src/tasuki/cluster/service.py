@@ -149,12 +149,12 @@ class Service:
         if not supervisor.keeps_running(Role.ORCHESTRATOR):
             return _NO_ORCHESTRATOR
         async with http_client(supervisor.blueprint, self._state) as client:
-            return await ask_for_a_stop(
-                client,
-                supervisor.blueprint.api_urls(),
-                lambda: supervisor.blueprint.operator_token,
-                patience_s=_PLANNED_STOP_S,
-            )
+            urls, token = supervisor.blueprint.api_urls(), lambda: supervisor.blueprint.operator_token
+            unsaved = await ask_for_a_stop(client, urls, token, patience_s=_PLANNED_STOP_S)
+            if unsaved and (woken := supervisor.wake_paused()):
+                log.warning("paused processes are woken, to save what they hold", names=woken)
+                unsaved = await ask_for_a_stop(client, urls, token, patience_s=_PLANNED_STOP_S)
+            return unsaved
 
     def _directory(self) -> Directory:
         """Returns that of the present blueprint, which changes as the fabric does."""

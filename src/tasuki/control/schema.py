@@ -120,11 +120,27 @@ def _rename_what_receipts_discarded(tables: Tables) -> None:
         receipt["discarded_rows"] = receipt.pop("discarded_writes", 0)
 
 
+def _mark_running_copies_as_counting(tables: Tables) -> None:
+    """Version 3 stored no counts of a copy that routes could run. Unless a stop ended those, they are lost.
+
+    Whether a segment has counters is not in the tables, so any segment may have.
+    """
+    for generation in tables["generations"].values():
+        if generation["stage"] != "committed" or generation["release"] is None:
+            continue
+        segments = tables["releases"][str(generation["release"])]["build"]["chain"]["segments"]
+        for segment, hosts in zip(segments, generation["hosts"], strict=True):
+            for switch in hosts:
+                tally = tables["tallies"].setdefault(switch, {})
+                tally["counting"] = sorted({*tally.get("counting", ()), segment["id"]})
+
+
 _STEPS_TO_4: list[Callable[[Tables], None]] = [
     _page_saved_cells,
     _date_the_builds,
     _remember_what_served,
     _set_idle_counts_apart,
+    _mark_running_copies_as_counting,
 ]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 

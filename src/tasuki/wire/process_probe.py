@@ -67,7 +67,7 @@ class ProcessProbe:
         questions = list(_receive(self._socket, self._keyring, b"asks", self._notices.forward))
         for (device_id, asked_at, _), asker in questions:
             if device_id not in seen:
-                seen[device_id] = _look_at(self._pid_of(device_id))
+                seen[device_id] = state_of_process(self._pid_of(device_id))
             report = _REPORT.pack(device_id, asked_at, seen[device_id])
             _send(self._socket, self._keyring, b"answers", report, asker)
 
@@ -112,7 +112,7 @@ class ProcessStates:
         return latest is not None and latest[0] > after_s and latest[1] is ProcessState.GONE
 
 
-def _look_at(pid: int | None) -> ProcessState:
+def state_of_process(pid: int | None) -> ProcessState:
     """Any thread counts, since the event loop may sleep until one that is starved gives up the GIL."""
     if pid is None:
         return ProcessState.GONE

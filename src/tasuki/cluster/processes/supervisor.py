@@ -24,7 +24,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
-from tasuki.wire.process_probe import LEAVE_SIGNAL
+from tasuki.wire.process_probe import LEAVE_SIGNAL, ProcessState, state_of_process
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -220,6 +220,14 @@ class Supervisor:
             if self._share[name].role is role and (child.running or is_due_back):
                 return True
         return False
+
+    def wake_paused(self) -> list[str]:
+        """Let each process go on that a signal has paused, and return their names."""
+        running = {name: child for name, child in self._latest.items() if child.running}
+        paused = [name for name in running if state_of_process(running[name].pid) is ProcessState.STOPPED]
+        for name in paused:
+            running[name].signal(signal.SIGCONT)
+        return paused
 
     def announce(self) -> None:
         """Write `cluster.json`, now and after every change."""

@@ -21,6 +21,8 @@ from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.rollout import KEPT_EVENTS, reconciler, repeats, stopping, tenancy
 
+_STOP_WITHOUT_CONTROLLERS_S = 10.0
+
 router = APIRouter(prefix="/v1", tags=["cluster"], route_class=GuardedRoute)
 operator_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=OperatorRoute)
 open_router = APIRouter(tags=["cluster"])
@@ -58,11 +60,27 @@ async def stop_cluster(context: Context) -> None:
     out of reach has something that is not saved, the answer is 412 and names it. Traffic stays stopped.
     """
     if not repeats.earlier(context.state, context.keyed):
-        if unsaved := await context.leader.ask(reconciler.Stop(context.caller.name)):
+        if unsaved := await _stop_while_nodes_are_heard(context):
             raise ConflictError(f"The cluster is stopped, but this could not be saved: {'; '.join(unsaved)}.")
         await context.change_once(lambda now: now.state)
     elif not context.state.stop:
         raise ConflictError("The cluster was stopped, but has since been started again.")
+
+
+async def _stop_while_nodes_are_heard(context: RequestContext) -> list[str]:
+    """With no controller, no node is heard or known to be out of reach, and a stop would never end."""
+    stop = asyncio.create_task(context.leader.ask(reconciler.Stop(context.caller.name)))
+    try:
+        while not (await asyncio.wait([stop], timeout=1))[0]:
+            if (deaf_s := context.leader.deaf_s()) > _STOP_WITHOUT_CONTROLLERS_S:
+                raise ConflictError(
+                    f"No controller has answered for {deaf_s:.0f} s, so registers and the latest counts"
+                    " are not known to be saved. The stop goes on once one answers."
+                )
+        unsaved: list[str] = stop.result()
+        return unsaved
+    finally:
+        stop.cancel()
 
 
 @operator_router.post("/cluster/start", status_code=204)
