@@ -1,4 +1,4 @@
-# Open: after a lost store, the packets that a restore loses are not counted
+# After a lost store, nothing said that a restore had lost packets
 
 **Seen.** Packets inside the running routes are lost by a restore. If the store was lost, or the backup is of 0.3.0, nothing is booked for them.
 
@@ -7,7 +7,9 @@ So were the program's counters from switches that have been reprogrammed since. 
 
 **Fix.** To book the difference all the same lost. A backup's racks have reported at different moments, so every restore of a backup that was taken under traffic would count packets that had arrived.
 
-**Test.** `test_nor_does_the_loss_of_the_store` in `tests/rollout/test_stops.py` is expected to fail.
+**Since.** Mended by [one table of run states](decisions/one-table-of-run-states.md).
+
+**Test.** `test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore` in `tests/rollout/test_stops.py`.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-# Open: a stop that begins in an owner's pause leaves packets behind
+# A stop that began in an owner's pause left packets behind
 
 **Seen.** The owner was paused for 1.5 s. The stop succeeded after 6 s, and 22 packets were lost, and counted, at the restart. Registers and
 counters were right. A tester of the fixes for stops found it.
@@ -7,7 +7,8 @@ counters were right. A tester of the fixes for stops found it.
 
 **Fix.** None tried.
 
-**Test.** `test_a_stop_that_begins_in_an_owners_pause_lets_the_buffered_packets_arrive` in `tests/rollout/test_stop_behind_a_queue.py` is
-expected to fail.
+**Since.** Mended by [one table of run states](decisions/one-table-of-run-states.md).
+
+**Test.** `test_a_stop_that_begins_while_packets_are_buffered_for_a_paused_switch_lets_them_arrive` in `tests/rollout/test_stop_behind_a_queue.py`.
 
 **Cost.** None.

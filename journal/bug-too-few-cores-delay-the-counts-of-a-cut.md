@@ -14,3 +14,5 @@ delays had [another cause](bug-a-full-machine-found-cuts-late.md), which is mend
 
 **Since.** With twelve busy loops on a cluster's two cores, 6 of 33 readings were still over 5 s behind, and 3 of those did not say so. To date the
 counts by the last sweep changed nothing that the simulator could show, and was left out.
+
+The status now [says so in every case that the simulator can make](decisions/the-age-of-counts.md). The drops are as late as before.

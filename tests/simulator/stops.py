@@ -8,9 +8,10 @@ from functools import partial
 
 from tasuki.control import ledger
 from tasuki.errors import UnavailableError
-from tasuki.rollout import State, reconciler, restoring, stopping
+from tasuki.rollout import State, Totals, reconciler, restoring, stopping
+from tasuki.rollout.run_states import RunState
 from tests.simulator.control import Leader
-from tests.simulator.promises import ALL_OR_NOTHING, expect
+from tests.simulator.promises import ALL_OR_NOTHING, NO_DROPS, expect
 from tests.simulator.world import World
 
 STOPS, RESTORES = 0.03, 0.02
@@ -20,8 +21,9 @@ STOPS, RESTORES = 0.03, 0.02
 class StoppingWorld(World):
     def __init__(self, seed: int, *args, **options) -> None:
         self._has_restores = seed % 3 == 0
-        self._is_stopping = self._has_missed_nodes = False
+        self._is_stopping = self._has_missed_nodes = self._has_restarted = False
         self._starting: set[str] = set()
+        self._stopped: set[str] = set()
         self._served: dict[str, int] = {}
         super().__init__(seed, *args, **options)
 
@@ -52,6 +54,24 @@ class StoppingWorld(World):
             is_kept = deployment.target is None or version >= self._served.get(name, 0)
             expect(is_kept, ALL_OR_NOTHING, f"{name} has forgotten what served")
             self._served[name] = version
+            if deployment.run_state is RunState.STOPPED and name not in self._stopped:
+                self._check_stopped(state, name)
+            has_gaps = state.totals.get(name, Totals()).count_gaps
+            expect(
+                self.endpoints_died or self._has_restarted or not has_gaps, NO_DROPS, f"{name}: a false gap"
+            )
+        self._stopped = {
+            name for name, each in state.deployments.items() if each.run_state is RunState.STOPPED
+        }
+
+    def _check_stopped(self, state: State, name: str) -> None:
+        """Look into the nodes themselves. Only one that has failed may still have a packet."""
+        numbers = {generation.number for generation in state.generations_of(name)}
+        for node, process in self.wiring.processes.items():
+            has_failed = node in self.promises.taken_for_dead or process.paused or node in self.out_of_reach
+            progress = process.machine.progress()
+            is_empty = not any(progress[number].buffered for number in numbers & progress.keys())
+            expect(is_empty or has_failed, NO_DROPS, f"{name} is called stopped with packets on {node}")
 
     def _stop(self) -> None:
         """Ask each leader in turn, until one answers."""
@@ -75,6 +95,7 @@ class StoppingWorld(World):
 
     def _restart_all(self) -> None:
         self.note("! every node restarts")
+        self._has_restarted = True
         if self._has_missed_nodes:
             self.nodes_failed = self.endpoints_died = True
         for name in list(self.wiring.processes):
