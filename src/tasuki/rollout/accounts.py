@@ -224,7 +224,7 @@ def inside(counts: Counter[str]) -> int:
 
 
 def balance_of(state: State, generation: Generation) -> int:
-    """Return how many packets are inside a generation, by the nodes' last reports, and not counted as lost."""
+    """Return how many packets the stored reports show inside a generation, less those counted as lost."""
     return sum(tally.balances.get(generation.number, 0) for tally in state.tallies.values()) - generation.lost
 
 
