@@ -36,6 +36,7 @@ from tasuki.forwarding import (
     Register,
     Run,
 )
+from tasuki.forwarding.entries import ordered_groups
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.workload import RMT
 from tests.support.keyrings import keyring
@@ -122,6 +123,7 @@ def line_routes(generation: int, bank_digest: str, deliver_to: str | None = None
             {0: Binding("marker", bank_digest, (SEEN,))} if node == "s0" else {},
             tuple(port for port in ports if port.endpoint == node),
             1500,
+            ordered_groups=ordered_groups({name: (each,) for name, each in entries.items()}, [0])[node],
         )
         for node, entry in entries.items()
     }
