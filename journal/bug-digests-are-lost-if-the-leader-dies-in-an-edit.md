@@ -1,4 +1,4 @@
-# Open: digests are lost if the leader dies in an edit
+# Digests are lost if the leader dies in an edit
 
 **Seen.** Found by a tester of the controllers' interfaces. About a second of digests never came, where the new leader had flipped before
 the controller's stream was back. The promise check saw the same of a detour in a change of the fabric.
@@ -15,3 +15,5 @@ To keep it from that would let any absent controller hold up other tenants' edit
 whose second case is expected to fail.
 
 **Cost.** A primary that comes within 35 s of a flip gets its first digests up to 1 s later.
+
+**Since mended** by [a queue with a cursor for each role](decisions/controller-queues.md).

@@ -1,4 +1,4 @@
-# Open: the role that returns second loses the backlog
+# The role that returns second loses the backlog
 
 **Seen.** Found by a review of the fix that lends packet-ins again, and older than that. Two roles each had their own relay. After a pause of the leader, one primary lost all 3,800 packet-ins of the absence, uncounted, in 3 of 5 pauses.
 
@@ -12,3 +12,5 @@ where there are none.
 **Test.** `test_nothing_is_fetched_for_one_role_while_anothers_primary_is_on_its_way_back` in `tests/p4runtime/test_fetching.py`, whose second case is expected to fail.
 
 **Cost.** If some role has an id and no primary, the others' packet-ins and digests come 5 s later after a change of leader.
+
+**Since mended** by [a queue with a cursor for each role](decisions/controller-queues.md).

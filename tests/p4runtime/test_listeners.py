@@ -1,5 +1,6 @@
 """On a running cluster, each role's primary gets every packet-in and digest, or the status counts it."""
 
+import itertools
 import signal
 import socket
 import time
@@ -8,6 +9,8 @@ from contextlib import ExitStack
 
 import pytest
 
+from tasuki.control.p4runtime.switch import RETURN_WITHIN_S
+from tasuki.forwarding.controller_queue import ROOM_BYTES
 from tasuki.forwarding.cpu_port import UNREAD
 from tests.p4runtime.test_externs import SECOND_NS, findings, members_of, turning_on, with_hosts_of
 from tests.p4runtime.test_leader_changes import deployed
@@ -231,3 +234,49 @@ def test_a_digest_that_is_turned_off_while_it_is_gathered_is_counted(new_switch)
     findings(switch, externs.frame(5), externs.frame(6))
     assert controller.write((DELETE, turning_on("stranger_t"))) == ["OK"]
     eventually(lambda: status_of(switch).lost_digests == {"digest_changed": 2})
+
+
+def test_every_digest_of_a_flood_is_sent_or_counted(own_cluster):
+    """Nobody listens at first, so that the queue overflows."""
+    switch, heard = own_cluster(entries=STRANGERS, **externs.KEYS), set()
+    rack, addresses = rack_of(switch), itertools.count(1)
+
+    def has_overflowed() -> bool:
+        for address in itertools.islice(addresses, 1000):
+            switch.host.sendto(datagram(switch.vni, externs.frame(address)), rack)
+        return "digest_unread" in status_of(switch).lost_digests
+
+    def hear() -> None:
+        while True:
+            heard.update(each[0] for each in members_of(controller.receive().digest))
+
+    def is_balanced() -> bool:
+        status = status_of(switch)
+        return (
+            not status.queued_digests and len(heard) + sum(status.lost_digests.values()) == status.delivered
+        )
+
+    eventually(has_overflowed)
+    with ThreadPoolExecutor() as pool, switch.primary() as controller:
+        pool.submit(hear)
+        eventually(is_balanced)
+    assert len(heard) > 40_000
+
+
+def test_a_role_that_never_returns_costs_another_nothing_and_is_counted_only_once(own_cluster, tmp_path):
+    switch, count = own_cluster(), 10_000
+    controller, (_, relay) = switch.primary(), relayed(switch, tmp_path, "gone")
+    controller.write((INSERT, TO_CONTROLLER))
+    relay.kill()
+    time.sleep(RETURN_WITHIN_S + 1)
+    with ThreadPoolExecutor() as pool, controller:
+        hearing = pool.submit(marks_heard, controller, count + 1)
+        send_steadily(switch, [frame(9) + bytes(1400)] * count, 1500)
+        eventually(lambda: (status_of(switch).delivered, status_of(switch).queued_packet_ins) == (count, 0))
+        lost = status_of(switch).drops
+        switch.send(frame(9))
+        hearing.result(60)
+        eventually(
+            lambda: (status_of(switch).delivered, status_of(switch).queued_packet_ins) == (count + 1, 0)
+        )
+    assert status_of(switch).drops == lost and ROOM_BYTES // 2000 < lost[UNREAD] < count

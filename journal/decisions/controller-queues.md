@@ -1,0 +1,73 @@
+# Packet-ins and digests wait in one queue, with a cursor for each role
+
+## The problem
+
+Some twenty `bug-*.md` files mend one lost packet-in or digest each. The last of them were open:
+
+- A role that returned over 5 s after another missed what was fetched meanwhile, uncounted.
+- Digests were lost, uncounted, if their switch left the routes and was then reprogrammed, or another orchestrator led.
+- A switch's ring of 4,096 digests was overwritten, uncounted, whenever they came faster than the leader's 2,000 a second.
+- `test_a_digest_outlasts_an_edit_and_then_a_change[of the fabric]` failed now and then.
+
+They have one cause. What was fetched belonged to the leader, and the leader did not know who was owed it. So timers stood in for that knowledge:
+`_OTHER_ROLES_WITHIN_S`, `LONGEST_ABSENCE_S`, `LONGEST_LOAN_S`, `_UNREAD_AFTER_S`, `_CATCH_UP_WITHIN_S`, `_LINGER_S` and `_OLDEST_DIGEST_US`.
+
+## The flaky test
+
+The report said "got digest 5, where it wanted 6 or 7". It is the other way round: `assert [5] in [[6], [7]]`, so 5 was missing.
+
+| guess | result |
+|---|---|
+| The old host's first fetch fails in a new term, and the newer digests overtake. | Wrong. In 42 runs on three busy cores no fetch failed, and no run did. In all 42 the same orchestrator led before and after. |
+| Another orchestrator wins the term after the change of the fabric. Delaying every campaign of the last leader by 0.3 s should show that. | Passed 2 of 2. A change makes two terms, so the lead went there and back, to the one process that remembered the old host. |
+| The same, delaying only the first campaign. | Failed 2 of 2, with the reported assertion. |
+
+So it was the open bug of the test's other case, which was marked as expected to fail, reached by a race for the lead.
+
+## The choice
+
+Each node has one numbered queue for each deployment (`forwarding/controller_queue.py`). A message leaves a role's cursor only when it is confirmed or counted.
+Three facts that only a leader's memory had are now where any leader finds them:
+
+| fact | where |
+|---|---|
+| who is owed messages | the stored *listeners*, saved before a primary is told that it is one |
+| where messages wait | each node's report, and so the stored tallies |
+| how far a controller has come | the node's cursor, and the relay's own positions, which it gives each new leader |
+
+Each role has its own reader in the leader, so none waits for another. Loans, `FormerHosts` and the seven timers are gone.
+
+## Options that lost
+
+None of these was built. They lost by argument.
+
+| option | why not |
+|---|---|
+| Keep the queue in the store. | 2,000 commits' worth of packets a second for each deployment, in the one log that edits wait on. |
+| Keep it in the leader, and hand it over. | A leader that is killed hands nothing over. |
+| Let an endpoint expire packet-ins after 1 s unless it knows of a listener. | A new CPU port's endpoint knows of none while the controller is away, so a timer would decide again. Only a leader that knows that no role listens has them expire. |
+| Never expire packet-ins. | A first controller would get packets that are hours old, which no switch does. Digests do stay, since they tell of state and repeats are merged. |
+| End an absent role's cursor after 35 s, with its election id. | A timer again. It now ends only when the queue is also full. |
+| One cursor for all kinds of digest. | A list that gathers for 1,000 s would hold back the position of every other digest, and all would be sent again by the next leader. Positions are by kind. |
+| Send packet-ins again whenever their fate is in doubt. | A controller that floods what it gets would duplicate packets. They are counted instead, which overstates a loss by what was in flight. |
+| A rate limit for digests at the switch, as packet-ins have. | A burst is worth keeping. One of 10,000 now arrives whole. |
+
+## What went wrong on the way
+
+A role that had left stayed a listener in 8 of 60 tries. Its reader never ended: Python 3.11's `asyncio.wait_for` swallows a cancellation that comes together with
+the answer, and `Fleet._ask` used it. With `asyncio.timeout`, the test's 20 visiting roles all go.
+
+## Under faults
+
+`python -m benchmarks.promises examples RECORD --phases leader control --minutes 2.5 --pps 300` (seed 375141) killed the leader 7 times, on three cores of a machine with a load of over 50.
+The primary got all 1,431 packet-ins and digests that it was owed. The 16 `cpu_unread` came before it had connected.
+
+## What it costs
+
+- A role whose relay was killed keeps up to 16 MB on each node, and its next primary gets those messages however old they are.
+- A controller that is steadily slower than its digests gets them late, by up to 40,000 messages, where it used to get the newest 4,096.
+- finsy ignores the digests that come before its ready handler reads them, and a backlog comes at once. It did so with 5 of 5 when the bridge example was restarted.
+  They count as delivered, and repeats are held back for `ack_timeout_ns`.
+- Each role's messages are converted apart, so the leader's work grows with the roles.
+- A switch with a digest turned on polls its rings every 10 ms, controller or none.
+- What a crashed node held is counted from its last report, up to 2 s old.
