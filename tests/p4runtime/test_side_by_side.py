@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import grpc
 import pytest
@@ -320,7 +321,7 @@ async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
 
     switch = SimpleNamespace(look=lambda _: asyncio.sleep(0, (dict.fromkeys(range(100)), 0)))
     monkeypatch.setattr(notifying, "_count_hits", count_hits)
-    await notifying._sweep(switch, table, watch, None)
+    await notifying._sweep(switch, None, table, watch, None)
     assert sum(steps) == 100 and max(steps) * 256 <= 4000
 
 
@@ -331,12 +332,14 @@ async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(mo
 
     rows = {bytes([key]): TimedRow(bytes(60_000), 0) for key in range(100)}
     watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, row: WatchedRow(key, row, 0, 0.0, 0))
-    switch = SimpleNamespace(look=lambda pick: asyncio.sleep(0, pick(None)))
+    switch = SimpleNamespace(look=lambda pick: asyncio.sleep(0, pick(None)), translator=Mock())
     monkeypatch.setattr(notifying, "_timed_rows", lambda *_: (rows, 0))
     monkeypatch.setattr(notifying, "_count_hits", lambda *_: asyncio.sleep(0, {}))
     monkeypatch.setattr(notifying, "_notification", notification)
     deaf = Outbox(lambda: None)
-    await notifying._sweep(switch, SimpleNamespace(signature=SimpleNamespace(keys=[0])), watch, deaf.offer)
+    await notifying._sweep(
+        switch, None, SimpleNamespace(signature=SimpleNamespace(keys=[0])), watch, deaf.offer
+    )
     assert 0 < sum(entry.response.ByteSize() for entry in deaf._entries) < 2 << 20
 
 
@@ -353,6 +356,7 @@ async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
     pipeline = SimpleNamespace(digests={1: Digest(1, "wide", "table", "struct", {}, frozenset())})
     switch = SimpleNamespace(
         controllers=Controllers(),
+        translator=Mock(),
         look=lambda _: asyncio.sleep(0, config),
         serving_pipeline=lambda: asyncio.sleep(0, pipeline),
     )
