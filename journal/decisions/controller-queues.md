@@ -2,7 +2,7 @@
 
 ## The problem
 
-Some twenty `bug-*.md` files mend one lost packet-in or digest each. The last of them were open:
+Some twenty files in [bugs/controllers](../bugs/controllers) mend one lost packet-in or digest each. The last of them were open:
 
 - A role that returned over 5 s after another missed what was fetched meanwhile, uncounted.
 - Digests were lost, uncounted, if their switch left the routes and was then reprogrammed, or another orchestrator led.

@@ -2,7 +2,7 @@
 
 Real switches take no processor time from their control plane, but a thousand emulated ones can take it all.
 So it goes far ahead where it may. Otherwise nodes fall back, and only a little, as other programs gain too.
-The numbers are steps of niceness, and journal/a-starved-control-plane.md has the others that were tried.
+The numbers are steps of niceness. Others were tried: see journal/decisions/a-starved-control-plane.md.
 
 Niceness only shares a core out, and a process that wakes still waits for its turn. So nodes also stay off
 a few cores altogether. That takes no privilege, and leaves the control plane a core to wake on.

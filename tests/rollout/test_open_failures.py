@@ -1,4 +1,4 @@
-"""Where failures still cost something: see journal/bug-failures-that-still-cost-packets.md."""
+"""Where failures still cost something: see journal/bugs/buffering/failures-that-still-cost-packets.md."""
 
 import pytest
 

@@ -136,7 +136,7 @@ class MaintenanceRequest(Input):
     """A request is refused if a deployment cannot do without these, even if drops are allowed."""
     # Gains a drain that ends where it would be blocked, with no figure measured. It is off because the flows
     # that need the switch are then dropped. Turn it on for a rack's only switch, or one that must go now,
-    # after a dry run has shown who loses. See journal/bug-a-drain-without-leave-kept-dropping.md.
+    # after a dry run has shown who loses. See journal/bugs/planner/a-drain-without-leave-kept-dropping.md.
     allow_drops: bool = False
     """Drain even a switch that some flows cannot do without. Their drops are counted."""
 

@@ -40,7 +40,7 @@ VxlanHost = Annotated[
 # Gains delays that are the links' and not the emulator's: a call on an idle link took 3.3 ms, against 107 ms
 # with batching on a full machine. It is off because batches are what carry a million packets a second, and
 # because a node that is scheduled late can then drop packets. Turn it on to measure delay or goodput at low
-# rates. See journal/measuring-with-real-tcp.md and journal/batching.md.
+# rates. See journal/runs/measuring-with-real-tcp.md and journal/decisions/batching.md.
 ExactTiming = Annotated[
     bool | None,
     typer.Option(help="For measuring delay at low rates: no batching, and no bursts past a link's capacity."),
@@ -113,7 +113,7 @@ def start(
     wipe: Annotated[bool, typer.Option("--wipe", help="Empty its disk first.")] = False,
     # Gains a store that serves while one member is down and a second has rebooted. The time saved was not
     # measured. It is off because an old disk that votes can lose acknowledged writes. Turn it on only in that
-    # case, if the disk is surely current. See journal/a-store-member-with-an-old-disk.md.
+    # case, if the disk is surely current. See journal/decisions/a-store-member-with-an-old-disk.md.
     trust_disk: Annotated[
         bool,
         typer.Option(

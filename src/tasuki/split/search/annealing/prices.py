@@ -31,7 +31,7 @@ _OVER_BUDGET_RANK_PER_BYTE = 1 << 12
 _OVER_LENGTH_RANK = 1 << 34
 
 _FIXED_POINT = 1024
-# The shape of the cost was found by trial: see journal/searching-for-splits.md.
+# The shape of the cost was found by trial: see journal/decisions/searching-for-splits.md.
 _AIM_BELOW_BITS = 4
 _SOFTNESS_BITS = 3.5
 _SOFTNESS_SHARE = 0.04

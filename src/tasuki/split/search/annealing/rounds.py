@@ -24,7 +24,7 @@ from tasuki.split.search.graph import Assignment, Graph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_deferring
 from tasuki.split.search.problem import Problem, Solution, Start
 
-# The runs. Their figures were found by trial: see journal/cutting-by-flows.md.
+# The runs. Their figures were found by trial: see journal/decisions/cutting-by-flows.md.
 _HOT, _WARM = 50.0, 7.0
 _FIRST_MOVES_PER_TABLE, _MOST_MOVES_PER_TABLE = 150, 2400
 _GROWTH = 1.6

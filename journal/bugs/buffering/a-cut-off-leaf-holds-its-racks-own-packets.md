@@ -1,0 +1,10 @@
+# Open: a leaf with no uplinks can hold its rack's packets to itself
+
+**Seen.** With no leader, a leaf has lost all its uplinks, and runs a last segment that has registers or no other copy. The rack's packets
+to itself wait. Beyond 128 MB they are dropped, and counted.
+
+**Cause.** They wait with the packets that another leaf could take out of the rack.
+
+**Fix.** For other segments it is [mended](a-dead-spine-stopped-a-racks-own-traffic.md).
+
+**Test.** `test_so_it_does_if_that_leaf_owns_a_register` in `tests/rollout/test_dead_links.py` is expected to fail.

@@ -1,91 +1,0 @@
-# A deployment as one P4Runtime switch
-
-Every P4 user has a P4Runtime controller already. Writes to entries are [their own story](one-revision-for-each-packet.md).
-This is about the rest: where a controller connects, what it is told when the leader changes, and how counters,
-registers and the CPU port come to look as if they were on one switch.
-
-## Where it is served
-
-| | for | against |
-|---|---|---|
-| A port for each deployment | A stock controller needs nothing | It has no place for a token, and ports must be handed out and stored |
-| One more port on each orchestrator | Plain | Every state folder, cluster file, firewall and `--api` option gains an address |
-| **The API's own port** | The same addresses, token, certificates and bounds on strangers | Ten lines that look at a connection's first three bytes |
-
-We built the third. Only gRPC comes to that port in HTTP/2. Under TLS the server offers `http/1.1` before `h2`, so a
-browser gets the first and gRPC, which offers nothing else, the second.
-
-gRPC has no redirect, so an orchestrator that does not lead must pass calls on. `tasuki connect` must do the same, so
-they are one class. It has a connection to the leader for each controller. One shared connection was the first plan, and
-was dropped on paper: a controller that stops reading would fill HTTP/2's window for everyone behind the same relay.
-
-## Arbitration is not stored
-
-A write from a deposed primary must fail, also just after the leader has changed. Storing the highest election id would
-do that, at the price of a commit for each bid. It would also never forget: finsy bids 10, p4runtime-shell and the
-tutorials bid 1, and a deployment, unlike a switch, is never restarted. So whoever had once tried finsy could never use the
-shell. `simple_switch_grpc` keeps no past id at all.
-
-So the id lasts as long as any call to the deployment is open, and a relay that resumes a stream brings along the highest
-that it was told. That leaves two gaps, both of which the specification allows a switch that restarts: a stranger to the
-old leader that bids first at the new one, and a primary that was deposed an instant before the leader died, and had not heard.
-
-## Counters
-
-**A wrong answer that was already there.** A direct counter's cells were numbered in the order in which one switch first
-held each match. Two copies with different histories numbered them differently, and the leader added them up by number.
-Two entries that differed only in priority shared a cell. Now a cell's number is a hash of match and priority, so totals,
-tallies and copies add up by entry with no change to what is stored. It has 53 bits, for JSON's sake: a table of a million
-rows has two that collide once in 18,000 tables.
-
-**Writing one.** To reset every copy needs every copy, and a drained or cut-off switch would come back with its old counts.
-A write instead adds a correction to the deployment's totals. The first design stopped there, and would have gone negative
-after a crash, since a crash loses what a running copy has counted and the correction stays. So the write also saves what it
-read from each copy, in the same commit.
-
-An insert is such a write, since an earlier entry may have had the same cell. It asks the copies for those cells only, and
-commits nothing if they are 0. That round trip is what a direct counter costs a write (below). A cell named by the
-entry's *insertion* would need none, but rows of an entries file have no such name that lasts through an edit. An insert over
-HTTP does not pay it, and takes up the count that its entry had before.
-
-## Registers
-
-A write goes to the owner, and is made only if a packet would be run on those cells at that instant. It is then stamped
-and exported as a packet's write is. So hand-overs and standbys needed no new case, and during a hand-over the leader waits.
-Storing register writes like entries was rejected: packets overwrite them, so a replay after a crash would be wrong more often than the loss.
-
-## The CPU port
-
-It is an ordinary port, at the first port's endpoint, with no VNI. So backups, drains, closing and the accounts cover it
-unchanged. Taking packet-ins off at the last segment's switch would save a hop or two, but there are several such switches,
-and they move.
-
-Packet-ins are pulled, by a long poll, and only while a controller has room. Pushing them would need queues, limits and
-counts in the controller and in the leader too, whose counts are not stored. Pulled, they can be dropped in one place only.
-
-## Figures
-
-`python -m benchmarks.p4runtime.speed`, through `tasuki connect`, on SQLite, with a load of 70 to 100 on 32 cores. The wall
-times are therefore far too long, and the leader's processor time is the better guide.
-
-| | median | leader's processor time |
-|---|---|---|
-| one row | 12 ms | 3.9 ms |
-| one row, with a direct counter | 27 ms | 5.9 ms |
-| 1,000 rows | 83 ms | 28 ms |
-| 1,000 rows, with a direct counter | 115 ms | 37 ms |
-| reading 20,300 rows | 525 ms | 363 ms |
-| a packet out, through the chain, and in | 6 ms | 1.1 ms |
-
-## What the stock switch taught
-
-Random operations found three mistakes of ours. p4c adds `NoAction` to a table with a profile as default-only, and we had
-refused it as a member. A missing entry at priority 0 was `NOT_FOUND`, and a default entry's count could not be set to 0. They also found
-[twenty-odd places](../docs/controllers.md#where-simple_switch_grpc-differs) where `simple_switch_grpc` departs from the
-specification. The worst gives the right status and leaves half a group behind, so the check compares whole states after
-each failed write to a group. It first emptied both switches whenever they had parted, and then no table ever filled. Now it
-repairs the stock one.
-
-The tutorials' 13 PTF tests pass unchanged, also on switches of one table each, with two empty tables added so that there
-is something to cut. They wrap the program in a message that has long been deprecated, which is why the device config may
-be either. finsy finds a switch's ports by gNMI and floods to none without it, which is why there is a little of that.
