@@ -117,3 +117,12 @@ def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
     other = replace(own, build=cluster.build("c", "X", blocks=1))
     assert standby not in standbys.free_sram_blocks(situation, own)
     assert standbys.free_sram_blocks(situation, other).get(standby) == (None if spare_blocks else 0)
+
+
+@pytest.mark.parametrize("holder", [0, 1], ids=["owner", "standby"])
+def test_one_wave_does_not_take_a_holder_together_with_the_only_other_switch(holder):
+    cluster = counting_on(three_hosts())
+    staying = holders(cluster)[1 - holder]
+    build = cluster.build("b", "x", blocks=1, pps=1)
+    cluster.acknowledge("b", build, cluster.propose("b", build, avoid=frozenset([staying])))
+    never_alone_until(cluster, lambda: bool(cluster.deployment("b").live_version))

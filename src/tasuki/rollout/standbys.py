@@ -67,12 +67,12 @@ def lost_standbys(
 ) -> tuple[Reason, ...]:
     """List the registers that would be left with one holder, while it may help to wait or to claim less.
 
-    If a single switch is claimed and no other is about to return, the fabric has no room for a standby.
+    It may help if a second switch with stages is claimed too, or is about to return. Otherwise the fabric has
+    no room for a standby, and the change goes ahead.
     """
-    if len(situation.reprogramming().union(claimed)) == 1:
-        return ()
-    reasons = []
-    for register, holders in new.holders.items():
+    switches, reasons = situation.fabric.switches, []
+    away = {name for name in situation.reprogramming().union(claimed) if switches[name].model.stages}
+    for register, holders in new.holders.items() if len(away) > 1 else ():
         if len(holders) == 1 and len(old.holders.get(register, ())) > 1:
             message = (
                 f"No other switch could keep the cells of {register} until those that are away have returned."
