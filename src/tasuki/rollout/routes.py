@@ -219,7 +219,9 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
     is_dropping = current is not None and bool(current.routing.stranded)
     for segment, copy in coming.copies():
         switch = copy.switch
-        if not situation.up(switch) or segment.id in situation.loaded(switch):
+        # A switch reports its pipeline as it begins to load it. A flip would then move the cells twice.
+        is_unready_holder = segment.registers and situation.admin_state(switch) is AdminState.REPROGRAMMING
+        if not situation.up(switch) or (segment.id in situation.loaded(switch) and not is_unready_holder):
             continue
         if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.REPROGRAMMING):
             wave_s = 1 + situation.fabric.switches[switch].model.reprogram_ms / 1000
