@@ -181,6 +181,7 @@ def measure(
 
 
 def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--failures", nargs="+", choices=FAILURES, default=FAILURES)
     failures, all_twice = parser.parse_args().failures, 0
