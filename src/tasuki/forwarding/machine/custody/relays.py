@@ -77,9 +77,7 @@ class Voter(Relay):
             message = replace(message, is_past_the_arbiter=True)
         elif isinstance(message, Status) and message.pair:
             pair, back = message.pair, not message.goes_back
-            # Only a leader's commit, which supersedes the generation, lets a holder go on without the other.
-            may_vote = pair.was_alone or (self._has_lost[back] and self.generation.superseded)
-            if pair.asks and pair.round > self.vote.round and may_vote:
+            if pair.asks and pair.round > self.vote.round and (pair.was_alone or self._has_lost[back]):
                 self.vote = Vote(pair.round, message.sender)
             if pair.round <= self.vote.round and (pair.asks or message.sender == self.vote.winner):
                 self.send(Grant(0, message.generation, back, self.vote))
