@@ -5,6 +5,7 @@ three failures, and a leader that stays, is replaced or is absent. Besides the r
 
 - With no failure, no packet is lost and no flow is reordered at its port, however slow a link is.
 - When one switch fails and nothing else happens, flows are back before it is, with or without a leader.
+  They are for a domain or a machine too, unless the status had warned of it.
 - With no leader, flows are back once pauses and cuts have ended.
 - At rest, every packet arrives.
 """
@@ -14,6 +15,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, replace
 from functools import partial
 
+from tasuki.place import single_failures
 from tasuki.rollout import Build, intent
 from tests.simulator import stateful
 from tests.simulator.copies import CopyingWorld
@@ -50,6 +52,7 @@ class RegisterWorld(World):
         self._aims: list[Aim] = []
         self._struck: list[tuple[Failure, float, float]] = []  # In this episode, with its start and end.
         self._later_failures = 0
+        self._at_rest = self.stored  # Before this episode.
         self._is_leader_doomed = False
 
     @classmethod
@@ -82,7 +85,7 @@ class RegisterWorld(World):
         operations = operations or int(not failures)
         leader = self.rng.choice(("stays", "stays", "is replaced", "is absent"))
         self.note(f"? an episode: {operations} operations, {failures} failures, and the leader {leader}")
-        self.promises.histories.failures, self._struck = 0, []
+        self.promises.histories.failures, self._struck, self._at_rest = 0, [], self.stored
         first = len(self.promises.packets)
         self._pass(0.3)
         if self.rng.random() < 0.06:
@@ -252,12 +255,26 @@ class RegisterWorld(World):
 
     def _check_flows_beside_one_failure(self) -> None:
         [(failure, began_s, ends_s)] = self._struck
-        is_one_switch = failure.scope == "switch" and failure.nodes <= self.fabric.switches.keys()
-        is_last_tick = ends_s <= self.now_s + self.tick_s * 1.5
-        if is_one_switch and is_last_tick and len(failure.hidden) <= 1:
+        if ends_s <= self.now_s + self.tick_s * 1.5 and failure.hidden <= failure.nodes:
             sent = self._sent_between(began_s + BACK_WITHIN_S, ends_s - ON_ITS_WAY_S)
-            with_a_copy = [each for each in sent if not self.promises.has_one_copy(each.deployment)]
-            self._expect_delivered(with_a_copy, PROGRESS, f"the only failure is {failure}")
+            protected = [packet for packet in sent if self._must_outlast(packet, failure)]
+            self._expect_delivered(protected, PROGRESS, f"the only failure is {failure}")
+
+    def _must_outlast(self, packet: Packet, failure: Failure) -> bool:
+        """Any flow outlasts a switch. One with demand outlasts a group that the status did not warn of."""
+        if self.promises.has_one_copy(packet.deployment) or packet.is_copy:
+            return False
+        if failure.scope == "switch":
+            return failure.nodes <= self.fabric.switches.keys()
+        if failure.scope == "any side" or failure.kind == "cut between two":
+            return False
+        generation = self._at_rest.current(packet.deployment)
+        ports = self._at_rest.release(generation.release).chain.service.ports
+        is_hairpin = any((port.port, port.vni) == (packet.to_port, packet.vni) for port in ports)
+        groups = self.fabric.risk_groups_of(failure.nodes)
+        labels = {group.label for group in groups if group.nodes <= failure.nodes}
+        is_warned_of = not labels.isdisjoint(single_failures(generation.routing.warnings))
+        return not (is_hairpin or is_warned_of or any(port.endpoint in failure.nodes for port in ports))
 
     def _check_flows_return_with_no_leader(self) -> None:
         self._pass(BACK_WITHIN_S + ON_ITS_WAY_S)
