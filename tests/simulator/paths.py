@@ -8,10 +8,10 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from itertools import pairwise
 
 from tasuki.forwarding.messages import Stamp
 from tasuki.rollout import Release
+from tests.simulator.histories import Write, includes
 from tests.simulator.promises import NO_DROPS, Packet, expect
 from tests.simulator.tenants import ROOMY, Setting
 from tests.simulator.world import TICK_S, Weather, World
@@ -31,8 +31,8 @@ class ReturningWorld(World):
         super().__init__(seed, Weather(maintenance=0), log, setting=setting)
         self._failures: list[Failure] = []
         self._with_a_path: list[tuple[float, Packet]] = []
-        # By register, how many packets had met it when one first waited for its cells, and their count.
-        self._waited_for: dict[str, tuple[int, int]] = {}
+        # By register, when a packet first waited for its cells: the count of all writes, and the cells' last.
+        self._waited_for: dict[str, tuple[int, Write]] = {}
         # By register, its latest stamp. By switch and register, the last made while the switch was out.
         self._stamps: dict[str, Stamp] = {}
         self._missed: dict[tuple[str, str], Stamp] = {}
@@ -65,10 +65,8 @@ class ReturningWorld(World):
         self.settle()
         lost = [f"{sent_s:.1f} {packet}" for sent_s, packet in self._with_a_path if not packet.delivered]
         expect(not lost, NO_DROPS, f"{len(lost)} were lost that had a path, the first sent at {lost[:1]}")
-        for register, (met, count) in self._waited_for.items():
-            counts = [count, *self.promises.seen[register][met:]]
-            back = [(earlier, later) for earlier, later in pairwise(counts) if later <= earlier]
-            expect(not back, NO_DROPS, f"flows waited for {register}, and then its count went back: {back}")
+        for register, (made, held) in self._waited_for.items():
+            self._check_nothing_is_undone(register, made, held)
         self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=False)
 
     def _pass(self, seconds: float, happen: Callable[[], None]) -> None:
@@ -151,11 +149,21 @@ class ReturningWorld(World):
     def _note_wait_for_cells(self, releases: set[Release]) -> None:
         """A packet may be lost for the sake of cells only if those then outlast the failures."""
         for register in {register.id for release in releases for register in release.build.registers}:
-            seen = self.promises.seen[register]
-            holders = [self.wiring.processes[name].machine for name in self._with_the_cells(register)]
-            if seen and holders and all(machine.cells(register).values for machine in holders):
-                count = max(machine.cells(register).values["packets"] for machine in holders)
-                self._waited_for.setdefault(register, (len(seen), count))
+            histories, processes = self.promises.histories, self.wiring.processes
+            cells = (processes[name].machine.cells(register) for name in self._with_the_cells(register))
+            held = list(map(histories.latest_in, cells))
+            if held and all(held):
+                latest = max(held, key=lambda write: write.number)
+                self._waited_for.setdefault(register, (len(histories.writes), latest))
+
+    def _check_nothing_is_undone(self, register: str, made: int, held: Write) -> None:
+        """No report excuses the loss of a shown write that the awaited cells had, or of a later one."""
+        histories = self.promises.histories
+        for write in histories.writes:
+            if write.register == register and write.shown_at < math.inf:
+                is_owed = write.number > made or includes(held, write)
+                is_kept = includes(histories.last_shown[register], write)
+                expect(is_kept or not is_owed, NO_DROPS, f"flows waited for {register}, and it lost {write}")
 
     def _has_path(self, packet: Packet, release: Release, out: set[str], *, needs_cells: bool = True) -> bool:
         """Says whether working switches join both endpoints and a loaded copy of each segment.

@@ -1,10 +1,9 @@
-"""Seeds that show known issues. A change of history can make one pass with nothing mended."""
+"""Seeds that once showed known issues. A change of history can make one pass with nothing mended."""
 
 import pytest
 
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.paths import ReturningWorld
-from tests.simulator.promises import BrokenPromiseError
 
 
 @pytest.mark.parametrize("seed", [4200402, 4200636])
@@ -12,9 +11,6 @@ def test_a_version_goes_live_although_a_registers_only_holder_is_cut_off_for_goo
     LastingWorld.of(seed).run()
 
 
-NOT_TRACED = pytest.mark.xfail(reason="Not traced.", raises=BrokenPromiseError, strict=True)
-
-
-@pytest.mark.parametrize("seed", [4200220, pytest.param(4200383, marks=NOT_TRACED)])
+@pytest.mark.parametrize("seed", [4200220, 4200383])
 def test_half_processed_packets_with_a_path_arrive_after_several_failures_with_no_leader(seed):
     ReturningWorld.of(seed).run()
