@@ -21,11 +21,11 @@ from tasuki.entries import (
     Update,
     Verb,
     View,
-    misfits,
     read_write,
 )
 from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Parameter, TableSignature
+from tests.support.merging import misfits
 
 ACTIONS = {"forward": (Parameter("port", 9),), "drop": ()}
 ROUTES = TableSignature("routes", (KeySignature("to", "lpm", 128),), ACTIONS, 2, False, False, False, False)
@@ -110,11 +110,18 @@ def test_the_entries_that_a_new_program_cannot_keep_are_named(switch):
     switch.write(Verb.INSERT, route(1, port=300))
     switch.write(Verb.INSERT, route(2, port=3))
     narrower = Schema({"routes": replace(ROUTES, actions={"forward": (Parameter("port", 8),)})})
-    with pytest.raises(StopIteration) as end:
-        next(misfits(switch.transaction.contents, SCHEMA, narrower, most=5))
-    (found,) = end.value.value
+    (found,) = misfits(switch.transaction.contents, SCHEMA, narrower)
     assert f"[{1 << 120},8]" in found
     assert "300 does not fit in 8 bits" in found
+
+
+def test_an_edit_cannot_make_the_entries_larger_than_writes_could(switch, monkeypatch):
+    switch.write(Verb.INSERT, route(1, port=3))
+    monkeypatch.setattr("tasuki.entries.merging.MOST_BYTES", switch.transaction.contents.size_bytes)
+    parameters = Parameter("port", 9), Parameter("key", 128)
+    wider = Schema({"routes": replace(ROUTES, actions={"forward": parameters})})
+    wider = wider.with_added_params({"forward": {"key": 1 << 127}})
+    assert "entries may take" in misfits(switch.transaction.contents, SCHEMA, wider)[0]
 
 
 def test_a_larger_table_with_another_action_is_known_to_fit_without_a_look_at_its_rows():

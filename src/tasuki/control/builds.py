@@ -21,6 +21,7 @@ from tasuki.p4 import (
     Entries,
     Program,
     Settings,
+    drops_later_clones,
     find_omissions,
     fit_together,
     load_entries,
@@ -96,7 +97,7 @@ def compile_version(
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
         program = load_program(request.program, request.entries, without=without, is_new=True)
         entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
-        if kept and kept.catalog:
+        if kept:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
         check_groups(selecting, entries)
@@ -111,6 +112,7 @@ def compile_version(
             lambda p: _split(job, p, source, previous, targets),
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
+            is_deployed=job.own_build is not None,
         )
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error)),))
@@ -158,7 +160,9 @@ def compile_version(
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(heir),
         counter_sizes=arrays.counter_sizes,
+        counted_keys=arrays.counted_keys,
         lost_cells=arrays.lost_cells,
+        was_misread=_was_misread(program),
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
@@ -166,22 +170,15 @@ def compile_version(
 
 
 def catalog_of(name: str, body: bytes) -> bytes:
-    """Work out the catalog of a version that was compiled before builds had one."""
+    """Encode the schema and the entries that a deployment's document gives."""
     request = read_request(name, body)
     program = load_program(request.program, request.entries)
     return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
 
 
-def schema_of(request: Request) -> Schema | None:
-    """Return what could be written to a request's program, or None if that is to be refused anyway."""
-    try:
-        return _schema(request, load_program(request.program, request.entries))
-    except UnsupportedError:
-        return None
-
-
 def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
-    return Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+    schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+    return schema.with_added_params(request.added_params)
 
 
 def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:
@@ -207,6 +204,15 @@ def _split(
         improve=job.improve,
         try_segment=targets.compile,
     )
+
+
+def _was_misread(program: Program) -> bool:
+    """Say whether earlier compilers are known to give a program another meaning than it has."""
+    for table in program.tables().values():
+        has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)
+        if table.initial_entries or (table.const_entries and has_odd_prefixes):
+            return True
+    return drops_later_clones(program)
 
 
 def _is_up_to_date(job: CompileJob, source: str) -> bool:

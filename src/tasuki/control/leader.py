@@ -21,7 +21,6 @@ from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
-from tasuki.control.former_hosts import FormerHosts
 from tasuki.control.repeats import Compilations, KeptCompilations, SharedAnswers
 from tasuki.control.request import Request, read_request, read_sent_request
 from tasuki.control.saving import Checkpoints, read_cells
@@ -79,7 +78,7 @@ class FabricChangedError(Exception):
 class Document:
     """A deployment's body as it was sent, and as a worker has parsed it.
 
-    It has either the entries that it keeps, or how many written rows its own must fit beside in each table.
+    It may have entries that it keeps, and how many written rows its own must fit beside in some tables.
     Its own rows keep the buckets that they have by the present `meter_rates`.
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong.
@@ -117,7 +116,6 @@ class Leader:
         state: State,
         stored: Mapping[str, bytes],
         *,
-        former_hosts: FormerHosts | None = None,
         absent_controllers: Collection[str] = (),
     ) -> None:
         self.term = term
@@ -142,7 +140,6 @@ class Leader:
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
-        self.former_hosts = former_hosts or FormerHosts()
         self._target_compiler = settings.target_compiler
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
@@ -296,7 +293,6 @@ class Leader:
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
                 self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
-                self._tasks.create_task(self.entries.mend_old_rows())
                 while True:
                     await self._turn()
         finally:
@@ -391,7 +387,6 @@ class Leader:
         await self.term.commit(ledger.changes(before, after))
         self._post(reconciler.Saved())
         self.timings.note_change(before, after)
-        self.former_hosts.note_change(before, after)
         new_serials = itertools.takewhile(lambda serial: serial > before.serial, reversed(after.events))
         for event in map(after.events.__getitem__, sorted(new_serials)):
             log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
@@ -480,7 +475,7 @@ class Leader:
         """
         build = job.earlier[-1]
         clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
-        return Kept(build.lineage, await self.blobs.get(build.catalog) if build.catalog else None, clones)
+        return Kept(build.lineage, await self.blobs.get(build.catalog), clones)
 
     async def _refresh_mirrors(self) -> None:
         while True:

@@ -10,7 +10,7 @@ import structlog
 import uvloop
 
 from tasuki.addresses import host_and_port
-from tasuki.control import ledger, lineage, schema
+from tasuki.control import ledger, lineage, old_entries, schema
 from tasuki.control.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
 from tasuki.control.forgetting import forget_counts
@@ -19,7 +19,7 @@ from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import FabricChangedError, Leader
-from tasuki.control.p4runtime import P4RuntimeServer
+from tasuki.control.p4runtime import P4RuntimeServer, expire_unheard_packet_ins
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.errors import DamagedError, DeposedError, IncompatibleError
@@ -153,6 +153,7 @@ async def is_out_of_reach(address: str) -> bool:
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     stored = await term.load()
     migration = await asyncio.to_thread(schema.migration, stored)
+    migration |= await old_entries.conversion(term, schema.applied(stored, migration))
     await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)
@@ -167,7 +168,6 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         solvers.workers,
         state,
         stored,
-        former_hosts=server.former_hosts,
         absent_controllers=absent,
     )
     del stored  # It would keep every record that is compacted later.
@@ -183,6 +183,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         server.leader, server.health = leader, Health(leader, server.store, server.settings)
         tasks.create_task(server.health.run())
         tasks.create_task(forget_counts(leader))
+        tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
 

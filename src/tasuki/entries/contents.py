@@ -42,6 +42,13 @@ class Contents:
         self._listed_calls.pop(space, None)
         self.size_bytes += sum(map(len, held)) + sum(map(len, held.values()))
 
+    def copy_to_read(self) -> "Contents":
+        """Return the items as they are now. The copy must not be written to."""
+        copy = Contents()
+        copy.spaces.update({space: held.copy() for space, held in self.spaces.items()})
+        copy._listed_calls = dict(self._listed_calls)
+        return copy
+
     def get(self, space: Space, key: bytes) -> bytes | None:
         return self.spaces[space].get(key)
 
@@ -96,6 +103,21 @@ class Contents:
 
     def users_of(self, space: Space, key: bytes) -> list[_Address]:
         return list(self._users.get((space, key), ()))
+
+    def with_calls_of_sources(self, encoded: bytes) -> bytes | Rejection:
+        """Give a body the calls that its members or its group have here."""
+        body, calls = items.decode_shallow(encoded), list[items.PackedCall]()
+        for source in body.sources:
+            value = self.get(source.space, source.key)
+            if value is None:
+                return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
+            if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
+                as_encoded = items.decode_shallow(items.body_in(value)).calls
+                return items.encode_body(
+                    ShallowBody(body.sources, as_encoded, body.metadata, body.idle_timeout_ns)
+                )
+            calls += items.decode_body(items.body_in(value)).calls * source.weight
+        return items.encode_body(Body(body.sources, tuple(calls), body.metadata, body.idle_timeout_ns))
 
 
 class TimedRow(NamedTuple):
@@ -172,10 +194,8 @@ class View:
 
     def copy(self) -> "View":
         """Return a view of the rows and default actions as they are now, which may go to another process."""
-        contents = Contents()
-        for space, held in self._contents.spaces.items():
-            contents.spaces[space] = held.copy()
-            self.listed += len(held)
+        contents = self._contents.copy_to_read()
+        self.listed += sum(map(len, contents.spaces.values()))
         return View(self.schema, contents)
 
     def entries(self, tables: Iterable[str]) -> p4.Entries:
@@ -306,7 +326,7 @@ class Transaction:
         self, rates: p4.TableSignature, row_id: int, config: p4.MeterConfig | None, order: int
     ) -> Rejection | None:
         """Give a row's direct meter its rates, or take them away. A row keeps its cell while it has any."""
-        space, key = Space(Kind.ROW, rates.name), _rates_key(row_id)
+        space, key = Space(Kind.ROW, rates.name), items.rates_key(row_id)
         old = self.contents.get(space, key)
         if config is None:
             if old is not None:
@@ -346,7 +366,7 @@ class Transaction:
     def set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
         """Set an item, with the calls of its sources. Those that take their calls from it become stale."""
         if items.sources_in(body):
-            resolved = self._with_calls_of_sources(items.decode_shallow(body))
+            resolved = self.contents.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
                 return resolved
             body = resolved
@@ -360,24 +380,6 @@ class Transaction:
             self.stale += self.contents.users_of(space, key)
         return None
 
-    def _with_calls_of_sources(self, body: ShallowBody) -> bytes | Rejection:
-        calls: list[items.PackedCall] = []
-        for source in body.sources:
-            value = self.contents.get(source.space, source.key)
-            if value is None:
-                return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
-            if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
-                as_encoded = items.decode_shallow(items.body_in(value)).calls
-                return items.encode_body(
-                    ShallowBody(body.sources, as_encoded, body.metadata, body.idle_timeout_ns)
-                )
-            calls += items.decode_body(items.body_in(value)).calls * source.weight
-        return items.encode_body(Body(body.sources, tuple(calls), body.metadata, body.idle_timeout_ns))
-
-
-def _rates_key(row_id: int) -> bytes:
-    return items.row_key(p4.direct_rate_match(row_id), 0)
-
 
 def _cell_in(value: bytes) -> int | None:
     return p4.cell_in(items.calls_in(value)[0])
@@ -387,5 +389,5 @@ def _with_rates(entity: Entity, rates: Mapping[bytes, bytes]) -> Entity:
     """Add its `meter_config` to a row. That is kept in the table of rates, where a switch needs it."""
     if not rates or not isinstance(entity, TableEntry):
         return entity
-    value = rates.get(_rates_key(p4.row_id(entity.match, entity.priority)))
+    value = rates.get(items.rates_key(p4.row_id(entity.match, entity.priority)))
     return replace(entity, meter_config=p4.config_in(items.calls_in(value)[0])) if value else entity

@@ -1,9 +1,7 @@
 """Digests as a controller sees them: their types, and the lists in which they are sent and acknowledged."""
 
-import copy
 import itertools
 import math
-import re
 from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -20,7 +18,6 @@ Values = tuple[bytes, ...]
 _LONGEST_LIST = 1000
 _MOST_UNACKNOWLEDGED = 1 << 16
 _NANOSECOND_S = 1e-9
-_TEMPORARY = re.compile(r"tmp(_\d+)?")
 _MEMBERS_OF_A_USUAL_DIGEST, _BYTES_OF_A_USUAL_DIGEST = 8, 256
 
 
@@ -50,11 +47,9 @@ class Digest:
     @classmethod
     def of(cls, info: p4i.Digest, types: p4t.P4TypeInfo, tables: Container[str]) -> "Digest":
         spec, table = info.type_spec, p4.digest_table(info.preamble.name)
-        members: Sequence[p4t.P4DataTypeSpec] = spec.tuple.members or [spec]
-        layout = spec.SerializeToString()
+        members, layout = members_of(spec, types), spec.SerializeToString()
         if spec.HasField("struct") and spec.struct.name in types.structs:
-            layout = _without_temporaries(types.structs[spec.struct.name]).SerializeToString()
-            members = [member.type_spec for member in types.structs[spec.struct.name].members]
+            layout = types.structs[spec.struct.name].SerializeToString()
         return cls(
             info.preamble.id,
             info.preamble.name,
@@ -95,13 +90,11 @@ class Digest:
         return p4d.P4Data(bitstring=to_bytes(value))
 
 
-def _without_temporaries(struct: p4t.P4StructTypeSpec) -> p4t.P4StructTypeSpec:
-    """A derived P4Info may name members after p4c's temporaries, which any edit can renumber."""
-    bare = copy.copy(struct)
-    for member in bare.members:
-        if _TEMPORARY.fullmatch(member.name):
-            member.name = ""
-    return bare
+def members_of(spec: p4t.P4DataTypeSpec, types: p4t.P4TypeInfo) -> Sequence[p4t.P4DataTypeSpec]:
+    """Return the types of the values that a digest of this type sends."""
+    if spec.HasField("struct") and spec.struct.name in types.structs:
+        return [member.type_spec for member in types.structs[spec.struct.name].members]
+    return spec.tuple.members or [spec]
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:
@@ -125,32 +118,25 @@ class DigestLists:
     A deployment's digests share one room for those, and one for what is gathered. It has `sharers` of them.
     """
 
-    def __init__(self, list_ids: Iterator[int], layout: str = "") -> None:
-        self._list_ids, self.layout = list_ids, layout
+    def __init__(self, list_ids: Iterator[int]) -> None:
+        self._list_ids = list_ids
         self.sharers = 1
         self._weight = 1  # of each message, since all are of one size
         self._gathered: dict[Values, float] = {}  # with when each came
         self._sent: dict[int, tuple[float, list[Values]]] = {}  # by list id, with when each was sent
         self._held_back: set[Values] = set()
 
-    @property
-    def is_gathering(self) -> bool:
-        return bool(self._gathered)
-
-    def add(self, values: Values, config: p4.DigestConfig, now_s: float) -> None:
+    def add(self, values: Values, config: p4.DigestConfig, now_s: float) -> bool:
+        """Say whether it is to be sent, as it is unless it repeats another."""
         self._weight = weight_of(values)
         self._expire(config, now_s)
-        if values not in self._held_back:
-            self._gathered.setdefault(values, now_s)
+        if is_new := values not in self._held_back and values not in self._gathered:
+            self._gathered[values] = now_s
+        return is_new
 
     def acknowledge(self, list_id: int) -> None:
         _, messages = self._sent.pop(list_id, (0, []))
         self._held_back.difference_update(messages)
-
-    def forget_sent(self) -> None:
-        """Hold nothing back any longer. What is being gathered stays."""
-        self._sent.clear()
-        self._held_back.clear()
 
     def due_s(self, config: p4.DigestConfig) -> float:
         """Say when the next list is to be sent, unless more messages fill it sooner."""
@@ -158,9 +144,11 @@ class DigestLists:
             return -math.inf
         return next(iter(self._gathered.values()), math.inf) + config.max_timeout_ns * _NANOSECOND_S
 
-    def take_due(self, config: p4.DigestConfig, now_s: float) -> Iterator[tuple[int, list[Values]]]:
-        """Yield each list that is to be sent now, with its id."""
-        while self.due_s(config) <= now_s:
+    def take_due(
+        self, config: p4.DigestConfig, now_s: float, *, at_once: bool = False
+    ) -> Iterator[tuple[int, list[Values]]]:
+        """Yield each list that is to be sent now, with its id. `at_once` leaves nothing gathered."""
+        while self._gathered and (at_once or self.due_s(config) <= now_s):
             list_id, messages = (
                 next(self._list_ids),
                 list(itertools.islice(self._gathered, _list_size(config))),

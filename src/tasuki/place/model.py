@@ -1,5 +1,6 @@
 """What placement is given, and what it gives back."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
@@ -17,7 +18,8 @@ from tasuki.fabric import (
     stage_use,
     sum_stage_use,
 )
-from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
+from tasuki.fabric.cost import array_blocks
+from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
 from tasuki.split.result import Split
@@ -49,6 +51,11 @@ def most_route_entries(fabric: Fabric, node: str) -> int:
     return min(switch.model.route_entries, TAGS) if switch else TAGS
 
 
+def register_blocks(register: Register) -> int:
+    """How many SRAM blocks a register's cells take."""
+    return array_blocks(register.size, register.width_bits)
+
+
 @dataclass(frozen=True, slots=True)
 class ChainSegment:
     """Two segments with one `id` are the same tables: a copy of one serves as a copy of the other."""
@@ -56,6 +63,10 @@ class ChainSegment:
     id: str
     needs: Needs
     registers: tuple[Register, ...] = ()
+
+    @property
+    def register_blocks(self) -> int:
+        return sum(map(register_blocks, self.registers))
 
     @property
     def makes_copies(self) -> bool:
@@ -224,11 +235,17 @@ class Placement:
 
     @classmethod
     def of(cls, fabric: Fabric, copies: Copies, routing: "Routing") -> "Placement":
-        """Makes a routing between these copies the steady state."""
+        """Makes a routing between these copies the steady state.
+
+        A holder gets an entry for a hand-over even if this routing has none: a drain may replace its partner.
+        """
         on_switches: dict[str, int] = {}
         on_racks: dict[str, int] = {}
+        partners = Counter(end for path in routing.side_paths.writes if path for end in (path[0], path[-1]))
         for node, entries in routing.entries.items():
-            (on_switches if node in fabric.switches else on_racks)[node] = GENERATIONS * len(entries)
+            if node in routing.lasting:
+                count = len(entries) + max(0, partners[node] - sum(map(_ends_a_hand_over, entries)))
+                (on_switches if node in fabric.switches else on_racks)[node] = GENERATIONS * count
         return cls(
             copies,
             routing.routes,
@@ -255,6 +272,10 @@ class Placement:
     def primary_switches(self) -> frozenset[str]:
         """The switches that hold a copy or lie on a primary path."""
         return self.hosts().union(*(route.path for route in self.routes if route.share))
+
+
+def _ends_a_hand_over(entry: Entry) -> bool:
+    return isinstance(entry.action, Import) and entry.action.purpose is Purpose.HAND_OVER
 
 
 Placed = tuple[Chain, Placement]
@@ -302,15 +323,16 @@ class Occupancy:
         return replace(
             self,
             stages=stages,
-            load=_added(self.load, other.load),
-            spare_load=_added(self.spare_load, other.spare_load),
-            route_entries=_added(self.route_entries, other.route_entries),
-            crossings=_added(self.crossings, other.crossings),
+            load=added(self.load, other.load),
+            spare_load=added(self.spare_load, other.spare_load),
+            route_entries=added(self.route_entries, other.route_entries),
+            crossings=added(self.crossings, other.crossings),
             pinned=self.pinned | other.pinned,
         )
 
 
-def _added(first: Mapping[_Key, _Amount], second: Mapping[_Key, _Amount]) -> dict[_Key, _Amount]:
+def added(first: Mapping[_Key, _Amount], second: Mapping[_Key, _Amount]) -> dict[_Key, _Amount]:
+    """Adds up two mappings, key by key."""
     total = dict(first.items())
     for key, amount in second.items():
         total[key] = total.get(key, 0) + amount
@@ -385,3 +407,5 @@ class Routing:
     side_paths: SidePaths = field(default_factory=SidePaths)
     arbiters: Mapping[str, str] = field(default_factory=dict)
     """The arbiter of each register that has a standby."""
+    cells_only: Mapping[str, str] = field(default_factory=dict)
+    """The standby of each register, where it keeps the cells but has no copy of their segment."""

@@ -39,8 +39,11 @@ class Version:
     """One acknowledged deployment. `document` is the digest of its request.
 
     The times are those at which its phases ended (see `phases.py`). `detoured` are the other deployments
-    whose traffic had to leave a switch for it. If it did not start from the entries in its document,
-    `started_from` has the digests of its catalog and of its log as that was then, for an undo to go back to.
+    whose traffic had to leave a switch for it.
+
+    `file` is the document whose entries the next edit's are compared with: its own, unless a controller made
+    it. `set_aside` names a blob with the writes that it did not keep as writes, for an undo to bring back.
+    One that `lacks_its_entries` kept some that are stored nowhere, and cannot be restored.
     If an earlier version's settings were added to the request, `as_submitted` names it without those.
     """
 
@@ -59,13 +62,30 @@ class Version:
     flipped_s: float | None = None
     detoured: frozenset[str] = frozenset()
     message: str = ""
-    started_from: tuple[str, ...] = ()
+    file: str = ""
+    set_aside: str = ""
+    discarded_rows: int = 0
+    lacks_its_entries: bool = False
     as_submitted: str = ""
     counter_epoch: int = 0
 
     @property
     def submitted(self) -> str:
         return self.as_submitted or self.document
+
+    @property
+    def blobs(self) -> set[str]:
+        return {self.document, self.submitted, self.file, self.set_aside} - {""}
+
+
+@dataclass(frozen=True, slots=True)
+class EntriesChange:
+    """What a new version does to the present entries. `file` and `set_aside` are as in a `Version`."""
+
+    file: str = ""
+    set_aside: str = ""
+    discarded_rows: int = 0
+    restored_rows: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,7 +100,8 @@ class Receipt:
     metadata_bytes: int
     serial: int
     restores: int | None = None
-    discarded_writes: int = 0
+    discarded_rows: int = 0
+    restored_rows: int = 0
     warnings: tuple[Reason, ...] = ()
 
 
@@ -122,14 +143,22 @@ class Build:
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """Of its counters that have an index."""
+    counted_keys: Mapping[str, str] = field(default_factory=dict)
+    """For each direct counter, the kinds and widths of its table's keys."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
+    was_misread: bool = False
+    """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
 
     @property
     def registers(self) -> list[Register]:
         """All whose cells it keeps, in use or not."""
         used = [register for segment in self.chain.segments for register in segment.registers]
         return [*used, *self.unused_registers]
+
+    def bank_with_presets_of(self, register: Register) -> str:
+        holding = zip(self.chain.segments, self.banks, strict=True)
+        return next((bank for segment, bank in holding if register in segment.registers), self.unused_presets)
 
     @property
     def is_outdated(self) -> bool:
@@ -419,6 +448,22 @@ class Tally:
     """When a report of it was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
+    queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
+    queued_digests: Mapping[str, int] = field(default_factory=dict)
+    """By deployment, what waits here for a controller. It is lost if the node restarts."""
+
+
+class Tallies(IndexedTable[str, Tally]):
+    """By node."""
+
+    @cached_property
+    def queues(self) -> Mapping[str, Mapping[str, Tally]]:
+        """By deployment, the nodes on which packet-ins or digests wait for its controllers."""
+        found: dict[str, dict[str, Tally]] = {}
+        for node, tally in self.items():
+            for deployment in tally.queued_packet_ins or tally.queued_digests:
+                found.setdefault(deployment, {})[node] = tally
+        return found
 
 
 @dataclass(frozen=True, slots=True)
@@ -540,6 +585,7 @@ class State:
     `serial` is the last number given to anything, and the revision of every node's config.
     `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
     `saved_cells` has the registers that were saved by a planned stop, or for want of a standby.
+    `strings` has, by deployment, the numbers of its controllers' strings: see `p4runtime/strings.py`.
     `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
     """
 
@@ -554,11 +600,12 @@ class State:
     hold_downs: dict[str, float] = field(default_factory=dict)
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
-    tallies: IndexedTable[str, Tally] = field(default_factory=IndexedTable)
+    tallies: Tallies = field(default_factory=Tallies)
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
     saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)
+    strings: dict[str, Mapping[str, Mapping[bytes, int]]] = field(default_factory=dict)
     steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
     resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)

@@ -24,7 +24,7 @@ from tasuki.client.changes import Change
 _MEANINGS = {
     "program": "the program's own verdict",
     "too_many_passes": "it needed more passes through the program than max_passes allows",
-    "clone_lost": "a clone's values were overwritten in their stash, or lost in a crash",
+    "clone_lost": "a clone's values were lost from their stash, or it could not be parsed again",
     "no_such_port": "the program chose a port that the deployment lacks",
     "too_big": "longer than the tenant's MTU",
     "no_path": "no path with all the program's segments was left",
@@ -37,7 +37,7 @@ _MEANINGS = {
     "endpoint_overload": "hosts sent faster than their endpoint could read",
     "too_late": "so long on its way that the entries it had begun with were gone",
     "cpu_over_rate": "delivered to the CPU port, but beyond the rate of packet-ins",
-    "cpu_unread": "delivered to the CPU port, but no controller read it in time",
+    "cpu_unread": "delivered to the CPU port, but a controller did not get it",
     "over_demand": "beyond its declared demand, with no capacity to spare",
     "fabric_overload": "shed where it entered, since a switch could not keep up",
 }
@@ -141,6 +141,14 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             f"{shown.entered:,} entered, {shown.replicated:,} replicated, {shown.delivered:,} delivered",
         ),
         ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
+        ("digests lost", ", ".join(f"{count:,} {reason}" for reason, count in shown.lost_digests.items())),
+        (
+            "queued",
+            f"{counted(shown.queued_packet_ins, 'packet-in')} and {counted(shown.queued_digests, 'digest')}"
+            " wait for a controller"
+            if shown.queued_packet_ins or shown.queued_digests
+            else None,
+        ),
         ("counts", plain(_behind(shown.stale_counts_s), "yellow") if shown.stale_counts_s else None),
         (
             "registers",
@@ -193,11 +201,9 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
     yield plain(f"{shown.name} would go to version {shown.base_version + 1}.", "bold")
     if shown.base_version:
         yield from differences(changes)
-    if shown.discarded_writes:
-        discarded = counted(shown.discarded_writes, "write")
-        yield indented(
-            plain(f"Its entries would replace {discarded}. `keep_entries: true` keeps those.", "yellow")
-        )
+    if shown.discarded_rows:
+        discarded = counted(shown.discarded_rows, "written row")
+        yield indented(plain(f"It would discard {discarded}, which an undo would bring back.", "yellow"))
     waves = f", after {counted(shown.waves, 'wave')} of reprogramming" if shown.waves else ""
     yield indented(
         facts(
@@ -246,7 +252,9 @@ def versions(found: Sequence[api.Version]) -> Lines:
                 v.author,
                 v.metadata_bytes,
                 f"{v.live_s - (v.arrived_s or v.acknowledged_s):.2f} s" if v.live_s else None,
-                v.message,
+                f"{v.message} Discarded {counted(v.discarded_rows, 'written row')}.".strip()
+                if v.discarded_rows
+                else v.message,
             )
             for v in found
         ),

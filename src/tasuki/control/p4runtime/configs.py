@@ -117,6 +117,7 @@ async def _submit(
         sent=repeatable.request if repeatable else None,
         pauses=request.action == _Set.VERIFY_AND_SAVE,
         clears_arrays=request.action != _Set.RECONCILE_AND_COMMIT,
+        has_a_file=request.action != _Set.RECONCILE_AND_COMMIT,
     )
 
 
@@ -147,6 +148,7 @@ async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeat
                 message=_SETTINGS_MESSAGE,
                 of=before.id,
                 sent=sent,
+                has_a_file=False,
             )
         version = switch.deployment.version
         while leader.entries.oldest_version(before.id) < version:
@@ -206,7 +208,7 @@ async def get_pipeline(switch: Switch, call: Call) -> None:
         p4info = framing.as_field(p4r.ForwardingPipelineConfig, "p4info", config.pipeline.p4info)
     if request.response_type in (_Get.ALL, _Get.DEVICE_CONFIG_AND_COOKIE):
         body = await switch.leader.blobs.get(switch.document(version))
-        reading = partial(program_in, switch.found.name, body)
+        reading = partial(program_in, body)
         shown.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
     encoded = p4info + shown.SerializeToString()
     await calls.send_answer(

@@ -59,6 +59,7 @@ _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
     service.SET_PIPELINE: configs.set_pipeline,
     service.GET_PIPELINE: configs.get_pipeline,
     service.CAPABILITIES: _capabilities,
+    calls.GNMI_CAPABILITIES: ports.capabilities,
     calls.GET_PORTS: ports.get,
     calls.WATCH_PORTS: ports.subscribe,
 }
@@ -213,7 +214,7 @@ class P4RuntimeServer:
         """Begin with the stored election ids, while their holders may still be on their way back."""
         until_s = self._awaited_until_s.get((leader.term.epoch, deployment), leader.began_s + RETURN_WITHIN_S)
         inherited = leader.entries.election_ids(deployment) if time.monotonic() < until_s else {}
-        return Controllers(Arbiter(inherited), inherited_until_s=until_s, has_inherited=bool(inherited))
+        return Controllers(Arbiter(inherited), inherited_until_s=until_s)
 
     def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
         """Forget the ids of the controllers that have left, but not of those that may be coming back."""

@@ -8,7 +8,7 @@ from itertools import product
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Action, Arbiter, Export, Forward, Import, Purpose, Register, Run
-from tasuki.place.model import Chain, ChainSegment, Witness
+from tasuki.place.model import Chain, ChainSegment, Placed, Witness
 from tasuki.place.network import View
 from tasuki.place.routes.arbiters import Exposure, exposure, find_witness
 from tasuki.place.routes.graph import Graph
@@ -26,13 +26,20 @@ Holders = Mapping[str, tuple[str, ...]]
 
 @dataclass(frozen=True, slots=True)
 class Hosts:
-    """The copies of a segment that may run it. With registers, the owner is the only active one."""
+    """The copies of a segment that may run it. With registers, the owner is the only active one.
+
+    In place of a `standby` that is a copy, an owner may have a switch that keeps its `cells_only`.
+    """
 
     active: tuple[str, ...]
     standby: str | None = None
+    cells_only: str | None = None
+
+    def runners(self) -> tuple[str, ...]:
+        return (*self.active, self.standby) if self.standby else self.active
 
     def holders(self) -> tuple[str, ...]:
-        return (*self.active, self.standby) if self.standby else self.active
+        return (*self.active, self.cells_only) if self.cells_only else self.runners()
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,9 +156,9 @@ def replicate(
 
     The writes keep to the known path if they can. Otherwise they may go round whatever the witness needs.
     """
-    if hosts.standby is None:
+    if not (standby := hosts.standby or hosts.cells_only):
         return None
-    fabric, ends = finder.view.network.fabric, (hosts.active[0], hosts.standby)
+    fabric, ends = finder.view.network.fabric, (hosts.active[0], standby)
 
     def beside(writes: Path | None) -> Replication | None:
         witness = writes and find_witness(finder, writes, racks, known_witness)
@@ -172,11 +179,24 @@ def replicate(
 
 
 def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
-    """Gives each holder a `Run`, reachable or not: a node keeps cells only while an entry names them."""
+    """Gives each copy that holds a register a `Run`, even if no packet can reach it: that names its cells."""
     for index, segment in enumerate(chain.segments):
-        for node in hosts[index].holders() if segment.registers else ():
+        for node in hosts[index].runners() if segment.registers else ():
             if not graph.runs(node, index):
                 graph.add(node, Run(index, standby=node == hosts[index].standby))
+
+
+def holders_at_rest(placed: Placed | None) -> Holders:
+    """Returns the owner and the standby of each register of a placement, while nothing is away."""
+    if placed is None:
+        return {}
+    chain, placement = placed
+    holders = {}
+    writes = placement.side_paths.writes or [()] * len(chain.segments)
+    for segment, copies, path in zip(chain.segments, placement.copies, writes, strict=True):
+        for register in segment.registers:
+            holders[register.id] = (copies[0].switch, *path[-1:])
+    return holders
 
 
 def hand_overs(
@@ -197,12 +217,16 @@ def hand_overs(
 
 
 def route_hand_overs(
-    finder: Pathfinder, draining: frozenset[str], moves: Mapping[tuple[str, str], list[Register]]
+    finder: Pathfinder,
+    graph: Graph,
+    draining: frozenset[str],
+    moves: Mapping[tuple[str, str], list[Register]],
 ) -> Iterator[Stream | Reason]:
     """Yields a stream for each hand-over, or why it has none. `finder` must see the draining nodes."""
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
         if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
+            path, _ = finder.round_full_switches(path, Obstacles(draining), graph.counts)
             yield Stream(path, registers, Purpose.HAND_OVER)
         elif holder not in finder.view.absent:
             names = tuple(register.name for register in registers)

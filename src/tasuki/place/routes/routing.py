@@ -1,8 +1,10 @@
 """Puts ECMP paths, backups and register routes together into a generation."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from itertools import pairwise
 
-from tasuki.fabric import Reason
+from tasuki.fabric import Reason, RiskGroup
 from tasuki.place.model import (
     TOLERANCE_MBPS,
     Chain,
@@ -14,6 +16,7 @@ from tasuki.place.model import (
     Route,
     Routing,
     SidePaths,
+    added,
 )
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
@@ -24,6 +27,7 @@ from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Replication, Stream
+from tasuki.place.routes.standbys import find_cells_only_standby
 from tasuki.place.routes.traffic import (
     WRITES,
     EcmpPath,
@@ -48,6 +52,7 @@ def route(
     without_bypasses: frozenset[str] = frozenset(),
     reserved: Load | None = None,
     side_paths: SidePaths | None = None,
+    free_sram_blocks: Mapping[str, int] | None = None,
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
@@ -59,6 +64,9 @@ def route(
     switches `without_bypasses`, which have no entries to spare, even if a hop then has no backup.
     Packets that need another pass go back within the placement's `reserved` load, if they can.
     They and the writes of registers keep to the `side_paths` that are usable, as packets do to `primary`.
+
+    With `free_sram_blocks`, an owner gets a cells-only standby if no other copy is as safe. A switch that is
+    not listed there has room for all the chain's registers.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
@@ -71,6 +79,8 @@ def route(
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
         draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
         draft.lay(primary_paths, known=primary_paths, before={}, side=side_paths)
+    if free_sram_blocks is not None:
+        draft.add_cells_only_standbys(free_sram_blocks)
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
 
@@ -88,6 +98,7 @@ def lay_primary(
     """Routes a new placement within `max_hops`, so that it fits beside the `serving` version.
 
     The ECMP paths that are `given` are used as they are. Others follow earlier placements where they can.
+    The entries include those by which the serving version hands its registers over.
     """
     known = list(given)
     for old_chain, old in filter(None, (previous, serving)):
@@ -96,9 +107,11 @@ def lay_primary(
     # Register writes are routed first, and must leave the given paths their room.
     for port, load in loads_by_port(given, Traffic(chain)).items():
         before[port] = larger_load(load, before.get(port, {}))
-    draft = _Draft(view, chain, hosts, occupancy, {})
+    draft = _Draft(view, chain, hosts, occupancy, registers.holders_at_rest(serving))
     draft.lay(given, known=known, before=before, max_hops=chain.service.max_hops)
-    return draft.finish(Outage(), (), without_bypasses=without_bypasses)
+    routing = draft.finish(Outage(), (), without_bypasses=without_bypasses)
+    # Whether the cells can be handed over is for the rehearsal to say, which knows who has them.
+    return replace(routing, warnings=tuple(each for each in routing.warnings if each.code != "no_path"))
 
 
 class _Draft:
@@ -122,6 +135,7 @@ class _Draft:
         self._finder = Pathfinder(view, chain, occupancy)
         self._replications: list[Replication | None] = []
         self._load: Loads = {}
+        self._cells_only_load: Loads = {}
         self.ecmp_paths: list[EcmpPath] = []
         self._ways_back: list[Path | None] = []
 
@@ -217,6 +231,24 @@ class _Draft:
             ledger.add(load, -1)
         ledger.add({link: max(0.0, mbps - self._load.get(link, 0.0)) for link, mbps in writes_before.items()})
 
+    def add_cells_only_standbys(self, free_sram_blocks: Mapping[str, int]) -> None:
+        """Their writes take only what all other loads leave, and are reserved as those of backups are."""
+        ledger, free = Ledger(self._capacity_mbps, self._occupancy), dict(free_sram_blocks)
+        ledger.add(self._load)
+        for index in sorted(self._chain.stateful_segments):
+            segment, hosts = self._chain.segments[index], self._hosts[index]
+            found = find_cells_only_standby(
+                self._finder, ledger, self._traffic, segment, hosts, self._holders, free
+            )
+            if found is None:
+                continue
+            self._hosts[index], self._replications[index] = found
+            writes, mbps = found[1].writes, registers.writes_mbps(segment, self._traffic)
+            add_load(self._cells_only_load, writes, mbps)
+            ledger.add(dict.fromkeys(pairwise(writes), mbps))
+            if writes[-1] in free:
+                free[writes[-1]] -= segment.register_blocks
+
     def _charge(self, load: Load) -> None:
         for link, mbps in load.items():
             if link in self._capacity_mbps:
@@ -237,11 +269,12 @@ class _Draft:
             for port in self._traffic.endpoints
         }
         failures = Failures({}, {}, (), frozenset())
-        if with_backups:
-            failures = self._protect(graph, ecmp_paths, without_bypasses)
+        # Streams go first, so that bypasses can tell which switches have no entry left.
         for segment, found in zip(self._chain.segments, self._replications, strict=True):
             for stream in found.streams(segment.registers) if found else ():
                 stream.add_to(graph)
+        if with_backups:
+            failures = self._protect(graph, ecmp_paths, without_bypasses)
         registers.keep_cells(graph, self._chain, self._hosts)
         lasting = frozenset(graph.nodes())
         warnings = [
@@ -266,7 +299,7 @@ class _Draft:
                 *failures.backups,
             ),
             load=self._load,
-            spare_load=failures.spare_load,
+            spare_load=added(failures.spare_load, self._cells_only_load),
             stranded=(
                 *reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths),
                 *self._missing_ways_back(),
@@ -274,6 +307,12 @@ class _Draft:
             warnings=tuple(warnings),
             copiers=graph.hosts_of({i for i, each in enumerate(self._chain.segments) if each.makes_copies}),
             side_paths=self._side_paths(),
+            cells_only={
+                register.id: hosts.cells_only
+                for segment, hosts in zip(self._chain.segments, self._hosts, strict=True)
+                if hosts.cells_only
+                for register in segment.registers
+            },
             arbiters={
                 register.id: found.witness.arbiter
                 for segment, found in zip(self._chain.segments, self._replications, strict=True)
@@ -313,7 +352,16 @@ class _Draft:
             entrances += zip(own, protector.add_port(port, own, ways_back), strict=True)
         fabric = self._view.network.fabric
         stopping = {group for found in self._replications if found for group in found.exposure(fabric).stop}
-        return try_failures(self._view, graph, self._traffic, entrances, stopping)
+        failures = try_failures(self._view, graph, self._traffic, entrances, stopping)
+        return replace(failures, fatal=failures.fatal.union(self._with_all_holders()))
+
+    def _with_all_holders(self) -> Iterator[RiskGroup]:
+        """Yields the failures that would lose a register's cells. They count even if they take all racks."""
+        for index in self._chain.stateful_segments:
+            holders = self._hosts[index].holders()
+            for group in self._view.network.fabric.risk_groups_of(holders[:1]):
+                if group.nodes.issuperset(holders):
+                    yield group
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""
@@ -327,7 +375,7 @@ class _Draft:
             graph, finder, outage.draining, self._traffic.endpoints, pickups, self._chain.stateful_segments
         )
         unrouted = []
-        for found in registers.route_hand_overs(finder, outage.draining, moves):
+        for found in registers.route_hand_overs(finder, graph, outage.draining, moves):
             if isinstance(found, Stream):
                 found.add_to(graph)
             else:

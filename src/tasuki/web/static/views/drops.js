@@ -12,7 +12,7 @@ const MEANINGS = new Map(
   Object.entries({
     program: "The program's own verdict. No fault of the fabric.",
     too_many_passes: "It needed more passes through the program than max_passes allows.",
-    clone_lost: "A clone's values were overwritten in their stash, or lost in a crash.",
+    clone_lost: "A clone's values were lost from their stash, or it could not be parsed again.",
     no_such_port: "The program chose a port that the deployment lacks.",
     too_big: "Longer than the tenant's MTU.",
     no_path: "No path with all the program's segments was left.",
@@ -27,7 +27,7 @@ const MEANINGS = new Map(
     endpoint_overload: "Hosts sent faster than their endpoint could read.",
     too_late: "So long on its way that the entries it had begun with were gone.",
     cpu_over_rate: "Delivered to the CPU port, but beyond the rate of packet-ins.",
-    cpu_unread: "Delivered to the CPU port, but no controller read it in time.",
+    cpu_unread: "Delivered to the CPU port, but a controller did not get it.",
     over_demand: "Beyond its declared demand, with no capacity to spare.",
     fabric_overload: "Shed where it entered, since a switch could not keep up.",
   }),
