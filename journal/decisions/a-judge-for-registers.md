@@ -49,6 +49,14 @@ with traffic on both sides. Partitions were then aimed so here too. Without a fa
 
 Wrong guess: most of a seed's time would be in placement, and could be cached. The profile is flat, with 40% in the nodes, 37% in the leader and 15% in its controllers.
 
+## Whether it can judge the new protocol
+
+Eight mutants of terms and marks are each caught, at these seeds when they were written: a new generation that does not wait (0), no arbiter (2), no gate (3),
+silence taken for death (8), an arbiter that votes twice (11), no marks (11), and marks that are not replicated (60). A leader that reports no loss seemed caught at seed 12,
+but that seed failed without the mutant too. So each test now demands a seed that passes otherwise.
+
+Two older checks blamed lost writes that no packet had shown, in the world of pauses and in that of paths. Both now ask only for shown writes, and accept no report as an excuse.
+
 ## The model
 
 `tests/model` has the rules of terms as they are built, with recovery, holders that are given up, and registers that share a vote. Twenty planted faults are each found.
