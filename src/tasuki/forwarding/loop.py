@@ -156,7 +156,7 @@ class PacketLoop:
         self._rules[tag] = rule
         self._sampled.discard(tag)
         if rule and rule.runner:
-            self._renumberings[tag] = Renumbering(makes_copies=rule.ordering.makes_copies)
+            self._renumberings[tag] = Renumbering(rule.ordering.copy_bits)
 
     def set_sampled(self, tag: int, is_sampled: bool, /) -> None:
         """Holds for a tag's present rule, if it has one."""

@@ -17,28 +17,27 @@ import struct
 from dataclasses import dataclass
 from typing import NamedTuple
 
-# A lane's word has, from the top: the generation, the port, the group, and four low bits.
-_GENERATION_SHIFT, _PORT_SHIFT, _GROUP_SHIFT = 30, 20, 4
+# A lane's word has, from the top: the generation, the port, the group, and five low bits.
+_GENERATION_SHIFT, _PORT_SHIFT, _GROUP_SHIFT = 30, 20, 5
 _LOW_BITS = (1 << _GROUP_SHIFT) - 1
 _PORT_BITS = (1 << _GENERATION_SHIFT) - (1 << _PORT_SHIFT)
 _PLACE_BITS = (1 << _GENERATION_SHIFT) - 1
-# Between two numbers of one level there is room for 64 of the level below. Those of level 0 do not rise.
-_STEPS = (0, 1, 1 << 6, 1 << 12)
-_LEVEL_BITS = _TOP_LEVEL = len(_STEPS) - 1
+_ROOM_BITS = 16
+"""An `Ingress` leaves so many bits below each number, for the copies that segments make."""
 _NUMBERS = 1 << 64
 NO_GROUP = -1
 _MET = struct.Struct("<QQ")
 
 
 class Mark(NamedTuple):
-    """The low bits of `lane` are a level, which says by how much the number of its next packet is higher."""
+    """The low bits of `lane` are the bit length of `step`, by which the next packet's number is higher."""
 
     lane: int
     number: int
 
     @property
     def step(self) -> int:
-        return _STEPS[self.lane & _LEVEL_BITS]
+        return 1 << (self.lane & _LOW_BITS) >> 1
 
     @property
     def following(self) -> "Mark":
@@ -65,7 +64,7 @@ class Lanes:
 
     @classmethod
     def of(cls, generation: int, port: int, groups: int) -> "Lanes":
-        first = generation << _GENERATION_SHIFT | port << _PORT_SHIFT | _TOP_LEVEL
+        first = generation << _GENERATION_SHIFT | port << _PORT_SHIFT | _ROOM_BITS + 1
         return cls(first, memoryview(bytearray(8 * groups)).cast("Q"))
 
     def next_mark(self, group: int) -> Mark:
@@ -79,13 +78,19 @@ class Ordering:
     """What a rule that runs a segment does with marks.
 
     It checks them against the `tables` of its registers, apart from those of other passes. Only packets that
-    take `group` have a further register ahead, and keep a mark.
+    take `group` have a further register ahead, and keep a mark. A segment that makes copies uses `copy_bits`
+    of the room between two numbers for them.
     """
 
     tables: tuple[int, ...] = ()
     earlier_passes: int = 0
     group: int = NO_GROUP
-    makes_copies: bool = False
+    copy_bits: int = 0
+
+
+def copy_bits(copying_steps: int) -> int:
+    """Divides the room among the times that a packet may be copied on its way to its last register."""
+    return max(_ROOM_BITS // max(copying_steps, 1), 1)
 
 
 class Renumbering:
@@ -95,8 +100,8 @@ class Renumbering:
     The output stays in that range, and keeps its order. So all marks compare as they did before.
     """
 
-    def __init__(self, *, makes_copies: bool) -> None:
-        self._makes_copies = makes_copies
+    def __init__(self, copy_bits: int) -> None:
+        self._copy_bits = copy_bits
         self._input, self._next_number = NO_MARK, 0
 
     def take(self, mark: Mark) -> None:
@@ -108,13 +113,13 @@ class Renumbering:
     def give(self) -> Mark:
         """Returns the mark of the next packet that it has become."""
         lane, end = self._input.lane, self._input.following.number
-        output = Mark(lane - (self._makes_copies and lane & _LEVEL_BITS > 0), self._next_number)
+        output = Mark(lane - min(self._copy_bits, lane & _LOW_BITS), self._next_number)
         if not output.step:
             return Mark(output.lane, self._input.number)
-        if output.number + output.step * (1 + self._makes_copies) > end:
+        if output.number + output.step * (2 if self._copy_bits else 1) > end:
             # The range's last number is kept for any copies that find no other. They all share it.
             self._next_number = end
-            return Mark(lane & ~_LEVEL_BITS, (end - output.step) % _NUMBERS)
+            return Mark(lane & ~_LOW_BITS, (end - output.step) % _NUMBERS)
         self._next_number = output.following.number
         return output
 

@@ -110,6 +110,8 @@ class NodeRoutes:
     """Those of this switch's segments that have no registers, and a copy on another switch."""
     ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
     """By entry, the groups whose packets have a register of the tenant's ahead. They must stay in order."""
+    copying_steps: int = 0
+    """How often a packet may be copied before it meets its last register. See `marks.py`."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
 

@@ -228,6 +228,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             if not each.registers and len(generation.hosts[index]) > 1
         ),
         ordered_groups=_ordered_groups(release, generation).get(node, {}),
+        copying_steps=_copying_steps(chain) if node in generation.routing.copiers else 0,
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
@@ -253,6 +254,11 @@ def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[
         if has_register_ahead(release, wait.goal)
     ]
     return ordered_groups(generation.routing.entries, stateful, waiting)
+
+
+def _copying_steps(chain: Chain) -> int:
+    copies = [segment.makes_copies for segment in chain.segments]
+    return (chain.passes - 1) * sum(copies) + sum(copies[: max(chain.stateful_segments, default=0)])
 
 
 def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[str, tuple[float, float]]:

@@ -58,14 +58,14 @@ def draw_exits(random):
 
 
 def draw_mark(random):
-    """Of few lanes, any level, and often with a number that another has."""
+    """Of few lanes, any step, and often with a number that another has."""
     first = Lanes.of(random.randrange(4), random.choice([0, 510]), 3).next_mark(random.randrange(3))
-    return Mark(first.lane - random.randrange(4), random.randrange(40) << random.choice([0, 6, 12]))
+    return Mark(first.lane - random.choice([0, 8, 16, 17]), random.randrange(40) << random.choice([0, 8, 16]))
 
 
 def draw_ordering(random):
     tables = tuple(random.sample(range(3), random.randrange(3)))
-    return Ordering(tables, random.choice([0, 15]), random.randrange(-1, 3), random.random() < 0.5)
+    return Ordering(tables, random.choice([0, 15]), random.randrange(-1, 3), random.choice([0, 0, 1, 8]))
 
 
 def draw_record(random):

@@ -40,7 +40,7 @@ class NativeLoop:
         if machine:
             order = rule.ordering
             self._loop.set_ordering(
-                tag, _words(order.tables), order.earlier_passes, order.group, order.makes_copies
+                tag, _words(order.tables), order.earlier_passes, order.group, order.copy_bits
             )
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:

@@ -703,12 +703,11 @@ static Rule *rule_to_change(Loop *self, i64 key) {
 }
 
 static PyObject *set_ordering(Loop *self, PyObject *arguments) {
-    i64 tag, earlier_passes, group;
+    i64 tag, earlier_passes, group, copy_bits;
     Frame tables;
-    int makes_copies;
     Rule *rule;
     if (!loop_is_ours(self) ||
-        !PyArg_ParseTuple(arguments, "Ly#LLp", &tag, &tables.bytes, &tables.length, &earlier_passes, &group, &makes_copies) ||
+        !PyArg_ParseTuple(arguments, "Ly#LLL", &tag, &tables.bytes, &tables.length, &earlier_passes, &group, &copy_bits) ||
         !(rule = rule_to_change(self, tag)))
         return NULL;
     i64 *numbers = PyMem_Realloc(rule->tables, tables.length);
@@ -718,7 +717,7 @@ static PyObject *set_ordering(Loop *self, PyObject *arguments) {
     rule->table_count = tables.length / sizeof(i64);
     rule->earlier_passes = earlier_passes;
     rule->ordered_group = group;
-    rule->renumbering.makes_copies = makes_copies;
+    rule->renumbering.copy_bits = copy_bits;
     Py_RETURN_NONE;
 }
 

@@ -2,10 +2,10 @@
 #pragma once
 #include "records.h"
 
-enum { GENERATION_SHIFT = 30, PORT_SHIFT = 20, GROUP_SHIFT = 4, LOW_BITS = 15, LEVEL_BITS = 3 };
+enum { GENERATION_SHIFT = 30, PORT_SHIFT = 20, GROUP_SHIFT = 5, LOW_BITS = 31 };
 
 static inline u64 step_of(u64 lane) {
-    return lane & LEVEL_BITS ? 1 << 6 * ((lane & LEVEL_BITS) - 1) : 0;
+    return (u64)1 << (lane & LOW_BITS) >> 1;
 }
 
 static inline Mark following(Mark mark) {
@@ -18,8 +18,7 @@ static inline bool is_same_mark(Mark one, Mark other) {
 
 typedef struct {
     Mark input;
-    u64 next_number;
-    bool makes_copies;
+    u64 next_number, copy_bits;
 } Renumbering;
 
 static inline void take_mark(Renumbering *self, Mark mark) {
@@ -30,13 +29,13 @@ static inline void take_mark(Renumbering *self, Mark mark) {
 
 static inline Mark give_mark(Renumbering *self) {
     u64 lane = self->input.lane, end = following(self->input).number;
-    Mark output = {lane - (self->makes_copies && lane & LEVEL_BITS), self->next_number};
+    Mark output = {lane - Py_MIN(self->copy_bits, lane & LOW_BITS), self->next_number};
     u64 step = step_of(output.lane);
     if (!step)
         return (Mark){output.lane, self->input.number};
-    if (output.number + step * (1 + self->makes_copies) > end) {
+    if (output.number + step * (self->copy_bits ? 2 : 1) > end) {
         self->next_number = end;
-        return (Mark){lane & ~(u64)LEVEL_BITS, end - step};
+        return (Mark){lane & ~(u64)LOW_BITS, end - step};
     }
     self->next_number += step;
     return output;

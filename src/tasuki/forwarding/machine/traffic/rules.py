@@ -7,7 +7,7 @@ from tasuki.forwarding.machine.generation import Duty, Vertex
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.marks import Marks
-from tasuki.forwarding.marks import NO_GROUP, Ordering
+from tasuki.forwarding.marks import NO_GROUP, Ordering, copy_bits
 from tasuki.forwarding.packets import (
     GATE_OUTLET,
     LARGEST_PACKET_BYTES,
@@ -82,11 +82,12 @@ class Rules:
         return exit_ or Exit(NO_ROUTE_OUTLET, vertex.tag)
 
     def _running_rule(self, vertex: Vertex, run: Run, sources: frozenset[int]) -> Rule:
+        routes = vertex.generation.routes
         ordering = Ordering(
             tuple(self._marks.table(each.id) for each in vertex.registers if not is_added(each.name)),
             run.earlier_passes,
             next(iter(vertex.ordered_groups), NO_GROUP),
-            makes_copies=run.segment in vertex.generation.allowances,
+            copy_bits(routes.copying_steps) if run.segment in routes.allowances else 0,
         )
         return Rule(
             sources,
