@@ -1,11 +1,13 @@
 """Packets that have waited on a switch meet no register after later ones of their flow."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
 
 from tasuki.fabric import Endpoint, Link, Switch
-from tasuki.rollout import packet_counts
+from tasuki.forwarding.packets import MARKER, split_records
+from tasuki.rollout import intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_full_links import fabric
@@ -116,4 +118,43 @@ def test_packets_that_wait_for_a_receipt_meet_no_later_register_once_a_backup_ha
     cluster.wiring.cut.clear()
     send(cluster, 1.5)
     idle(cluster, 6)
+    assert meets_registers_in_order(cluster, first)
+
+
+@pytest.mark.parametrize("segments", ["R", "xR", "RyS"])
+def test_steady_traffic_of_several_ports_and_paths_has_no_markers(segments):
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    cluster.deploy("a", segments, racks=(0, 2, 4))
+    ports, markers = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports, []
+    arrived = cluster.promises.arrived
+
+    def count_markers(records, sighting):
+        markers.extend(body for tag, body in split_records(records) if tag == MARKER)
+        arrived(records, sighting)
+
+    for is_steady in (False, True):
+        cluster.promises.arrived = count_markers if is_steady else arrived
+        for source, port in itertools.product(range(40), ports):
+            datagram = cluster.promises.datagram("a", port, 2, source)
+            cluster.wiring.processes[port.endpoint].datagrams.append(datagram)
+        idle(cluster, 3)
+    assert all(packet.delivered for packet in cluster.promises.packets)
+    assert not markers
+
+
+def test_routes_that_were_laid_before_a_switch_buffered_packets_for_a_register_are_laid_again():
+    """They go round s and t, which are to be drained. Both lose the owner before the routes are in use."""
+    cluster = Scenario(fabric("wa9 as9 sb9 at9 tb9 ax9 xy9 yb9 be9", "b", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "R", copies=1, blocks=1, pps=1)
+    cluster.change(intent.request_maintenance, "m", ("s", "t"), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        idle(cluster, 0.5)
+        first = len(cluster.promises.packets)
+        cluster.wiring.long_silent.add("b")
+        cut_links(cluster, "b", "st")
+        send(cluster, 3)
+    send(cluster, 3)
+    idle(cluster, 5)
+    assert all(packet.delivered for packet in cluster.promises.packets[first:])
     assert meets_registers_in_order(cluster, first)

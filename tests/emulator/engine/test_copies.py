@@ -8,14 +8,26 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import EXCESS, Allowance, Event, Exit, Rule, record, split_records
+from tasuki.forwarding.marks import Lanes, Ordering
+from tasuki.forwarding.packets import (
+    EXCESS,
+    MARK_MARKER,
+    MARKER,
+    Allowance,
+    Event,
+    Exit,
+    Rule,
+    record,
+    split_origins,
+    split_records,
+)
 from tests.support.programs import replicating, samples
 
 TAG = 9
 LOOPS = [NativeLoop, lambda budget_bytes: PacketLoop(budget_bytes, time.thread_time, time.monotonic)]
 
 
-def flooding(new_loop, replicas: int, allowance: Allowance | None, egress=()):
+def flooding(new_loop, replicas: int, allowance: Allowance | None, egress=(), **rule):
     source = replicating.simple_program([p4.Assign(replicating.GROUP, p4.Const(1))], list(egress))
     program = p4.load_program(replicating.document(source))
     group = {
@@ -24,7 +36,7 @@ def flooding(new_loop, replicas: int, allowance: Allowance | None, egress=()):
     }
     segment, loop = Segment(program), new_loop(48)
     runner = segment.bind(segment.load_bank(p4.load_entries({"multicast_group_entries": [group]}, program)))
-    loop.set_rule(TAG, Rule(frozenset({0}), {2: Exit(1, TAG)}, runner, 1, allowance))
+    loop.set_rule(TAG, Rule(frozenset({0}), {2: Exit(1, TAG)}, runner, 1, allowance, **rule))
     return loop
 
 
@@ -85,3 +97,17 @@ def test_a_flood_of_excess_copies_is_cut_off_and_each_is_counted(new_loop):
     assert marks.count(False) == packets
     assert counts[Event.OVER_DEMAND] == packets * replicas - len(marks) > 0
     assert counts[Event.REPLICATED] == packets * (replicas - 1)
+
+
+@pytest.mark.parametrize(("replicas", "has_room"), [(3, True), (40, False)])
+def test_both_loops_number_copies_alike_and_need_markers_only_beyond_their_room(replicas, has_room):
+    first, outputs = Lanes.of(1, 1, 1).next_mark(0), []
+    for new_loop in LOOPS:
+        loop = flooding(new_loop, replicas, Allowance(1e9, 1e9), ordering=Ordering((0,), 0, 2, copy_bits=2))
+        loop.process(0, record(MARKER, MARK_MARKER.pack(TAG, *first)) + record(TAG, samples.frame()) * 3)
+        [(_, records, origins)] = loop.take()
+        outputs.append(loop.with_markers(1, records, origins))
+        numbers = [mark.number for *_, mark in split_origins(origins)]
+        assert numbers == sorted(numbers)
+    assert outputs[0] == outputs[1]
+    assert (sum(tag == MARKER for tag, _ in split_records(outputs[0])) == 1) == has_room
