@@ -216,6 +216,7 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
     """List what a new generation should resume. Groups that are empty for now count too."""
     state = situation.state
     found: list[PickUp] = []
+    is_troubled = any(each.number in situation.observed.troubled for each in state.generations_of(deployment))
     for generation in state.generations_of(deployment):
         groups = list(_buffering(situation, generation))
         if generation is state.current(deployment):
@@ -224,12 +225,29 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
                 groups += _groups_without_route(situation, generation, situation.observed.down)
             groups += _still_filling(situation, generation)
         begun = state.release(generation.release)
+        if is_troubled and begun and begun.build == release.build:
+            groups += _owners_without_cells(situation, generation, begun)
         for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
             goal = _goal(generation, group)
             can_finish = begun is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
             found.append(PickUp(group.node, resume, goal if can_finish else None))
     return tuple(found)
+
+
+def _owners_without_cells(situation: Situation, generation: Generation, release: Release) -> Iterator[_Group]:
+    """Yield where owners that have yet to get their cells would buffer their packets, if those never came.
+
+    They find that out only once the next generation is committed, which must then resume the packets.
+    """
+    for segment in sorted(release.chain.stateful_segments) if generation.stage is Stage.COMMITTED else ():
+        register = release.chain.segments[segment].registers[0].id
+        for owner in generation.routing.holders.get(register, ())[:1]:
+            progress = situation.progress(owner, generation)
+            if progress and register not in progress.confirmed and progress.phase < Phase.CLOSED:
+                for index, entry in enumerate(generation.routing.entries[owner]):
+                    if isinstance(entry.action, Run) and entry.action.segment == segment and entry.sources:
+                        yield _Group(owner, index, UNRUN)
 
 
 def _goal(generation: Generation, group: _Group) -> Run | Deliver:
