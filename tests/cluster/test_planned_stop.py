@@ -58,6 +58,28 @@ def test_a_stop_and_a_start_keep_counts_and_registers_and_a_paused_version(tmp_p
             assert rig.client.deployment("held").live_version == 1
 
 
+def test_a_stop_delivers_the_packets_that_are_buffered_for_a_paused_owner(tmp_path):
+    def is_hit():
+        rig.send(100, FRAME)
+        return rig.client.deployment("app").stranded
+
+    with running_rig(tmp_path) as rig, ThreadPoolExecutor() as pool:
+        rig.deploy("app", 100, copies=1)
+        owner = eventually(lambda: rig.client.registers("app")[0].owner)
+        rig.cluster.signal(signal.SIGSTOP, owner)
+        eventually(is_hit)
+        rig.send(100, FRAME, count=200)
+        stop = pool.submit(rig.client.stop_cluster)
+        eventually(lambda: rig.client.cluster().stopped)
+        rig.cluster.signal(signal.SIGCONT, owner)
+        stop.result()
+    with running_rig(tmp_path) as rig:
+        seen, cells, entered, delivered, drops, _ = held_by(rig, "app")
+        assert seen >= delivered >= 200
+        assert entered <= delivered + sum(drops.values())
+        assert cells == {3: 7}
+
+
 def test_the_standby_has_the_saved_registers_too(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)
