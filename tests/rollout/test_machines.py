@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tasuki.control.views import deployments
+from tasuki.control.views import PacketCounts, deployments
 from tasuki.place import single_failures
 from tasuki.rollout import intent
 from tests.rollout.scenario import Scenario
@@ -16,9 +16,9 @@ FABRIC = FABRIC.on_machines({node: HOMES[node[0]] for node in FABRIC.neighbours}
 
 def fatal(cluster: Scenario) -> frozenset[str]:
     """The failures that the status of the deployment names."""
-    return single_failures(
-        deployments.deployment(cluster.situation, cluster.deployment("a"), {}, None).warnings
-    )
+    counts = PacketCounts().of(cluster.situation, cluster.stored)
+    shown = deployments.deployment(cluster.situation, cluster.deployment("a"), counts, None)
+    return single_failures(shown.warnings)
 
 
 def test_the_answer_and_the_status_name_the_machine_that_has_every_copy():

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tasuki.control.views import deployments
+from tasuki.control.views import PacketCounts, deployments
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Build, Compiled, CompileJob, State
 from tests.rollout.scenario import Scenario
@@ -41,7 +41,8 @@ def with_an_outdated_split(segments_now: str, metadata_bytes: int = 4, refusals:
 
 
 def warnings(cluster: Scenario) -> list[str]:
-    shown = deployments.deployment(cluster.situation, cluster.deployment("a"), {}, None)
+    counts = PacketCounts().of(cluster.situation, cluster.stored)
+    shown = deployments.deployment(cluster.situation, cluster.deployment("a"), counts, None)
     return [warning.code for warning in shown.warnings]
 
 
