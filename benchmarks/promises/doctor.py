@@ -548,7 +548,7 @@ def _switches(record: Record) -> list[str]:
     return [switch["name"] for switch in record.setup["fabric"]["switches"]]
 
 
-def _overtake(role: str, how: str, since_s: float, until_s: float) -> Lie:
+def overtake(role: str, how: str, since_s: float, until_s: float) -> Lie:
     """A packet arrives after the next of its flow. The only fault's times are counted from its sending."""
 
     def lie(record: Record) -> None:
@@ -751,18 +751,6 @@ def _swap_counts_after_a_loss(record: Record) -> None:
     record.notes["fault"][0]["at"] -= 5
 
 
-def _overtake_across_a_flip(record: Record) -> None:
-    """A node has just failed, but the first packet to pass the other was sent after a flip."""
-    _overtake("switch", "pause", -0.5, 5)(record)
-    earlier, later = record.received["serial"][_pulse_arrivals(record)[-2:]]
-    _place(record, "probe.pulse", nodes=_switches(record))
-    record.sent["at"][later:] += 0.2
-    record.received["at"][_pulse_arrivals(record)[-2:]] += 0.2
-    flip = {"what": "detoured", "deployment": "probe.pulse", "at_s": record.sent["at"][earlier] + 0.001}
-    record.notes["event"].append(flip)
-    _clue(record, "across a flip")
-
-
 def _report_a_loss_too_early(record: Record) -> None:
     """The only report came after the failure had begun, but before the write that was lost."""
     _repeat_count(1)(record)
@@ -786,15 +774,15 @@ def _report_only_the_next_loss(record: Record) -> None:
     _pulse(record)["register_losses"] = 1
 
 
-def _count_in_a_failure_as(reason: str) -> Lie:
-    """A switch has just crashed, and the one packet that is lost had a path."""
+def _count_in_a_failure_as(reason: str, *, after_s: float = 0.1, is_a_bystander: bool = True) -> Lie:
+    """A switch has lately crashed, and the one packet that is lost had a path."""
 
     def lie(record: Record) -> Record:
         doctored = _count_as(reason)(record)
-        at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]] - 0.1
+        at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]] - after_s
         span = {"at": at, "struck": at, "until": at + 9}
         record.notes["fault"] = [{"role": "switch", "how": "kill", "names": _switches(record)[:1], **span}]
-        _place(record, "probe.pulse")
+        _place(record, "probe.pulse", **{} if is_a_bystander else {"nodes": _switches(record)})
         return doctored
 
     return lie
@@ -868,7 +856,7 @@ def _overload(name: str, **counts: object) -> Lie:
 LIES: dict[str, Lie] = {
     "leaders_are_replaced": _succeed_late("kill", 0.4),
     "excess_goes_first": _overload(MODEST, sent=10, arrived=9, drops={"over_demand": 1}),
-    "flows_keep_order": _overtake("control", "stop", -3, -1),
+    "flows_keep_order": overtake("control", "stop", -3, -1),
     "woken_nodes_carry": _hold_up_after_a_return,
     "changes_are_audited": lambda r: _first(r, "event", what="acknowledged", deployment=TALLY).update(
         author=None
@@ -948,17 +936,20 @@ MORE_LIES: dict[str, list[Lie]] = {
         _overload(GREEDY, rounds=11),
     ],
     "flows_keep_order": [
-        _overtake("switch", "pause", -5, -2),
-        _overtake("switch", "kill", -40, 40),
-        _overtake("switch", "kill", -3, 40),
-        _beside_a_bystander(_overtake("switch", "kill", -0.5, 5)),
-        _overtake_across_a_flip,
+        overtake("switch", "pause", -15, -10.5),
+        overtake("switch", "kill", -40, 40),
+        overtake("switch", "kill", -10.5, 40),
+        _beside_a_bystander(overtake("switch", "kill", -0.5, 5)),
+        overtake("switch", "kill", 0.5, 5),
     ],
     "drops_have_true_reasons": [
         _count_as("program"),
         _count_as("too_big"),
         *map(_count_in_a_failure_as, ("no_path", "link_overload", "endpoint_overload", "too_late")),
         _count_under_two_reasons,
+        _count_as("overtaken"),
+        _count_in_a_failure_as("overtaken"),
+        _count_in_a_failure_as("overtaken", after_s=1.1, is_a_bystander=False),
     ],
     "old_writes_survive": [
         _pause_in_place_of_the_crash(_set_a_register_back),

@@ -6,7 +6,8 @@ bridge and the tenants' hosts, whose packets and requests are never cut. It need
 
 import socket
 import subprocess
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 from .cluster import Processes, command
@@ -16,22 +17,30 @@ CONTROL_MACHINES, NODE_MACHINES = ("c0", "c1", "c2"), ("a", "b", "c")
 
 
 class Machines(Processes):
-    """Three machines for the control plane, and three that share the fabric's domains."""
+    """Some machines for the control plane, and some that share the fabric's domains."""
 
-    def __init__(self, fabric: Path, folder: Path) -> None:
+    def __init__(
+        self,
+        fabric: Path,
+        folder: Path,
+        *,
+        control: tuple[str, ...] = CONTROL_MACHINES,
+        nodes: tuple[str, ...] = NODE_MACHINES,
+        options: Sequence[str] = (),
+    ) -> None:
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
             raise RuntimeError("run this in a network of its own: unshare --map-root-user --net")
-        names = CONTROL_MACHINES + NODE_MACHINES
+        names = control + nodes
         super().__init__(fabric, folder / names[0])
         self._file = folder / "machines.cluster"
         self._addresses = {name: f"10.77.0.{number}" for number, name in enumerate(names, 1)}
         self._holders: dict[str, subprocess.Popen] = {}
         folder.mkdir()
         self._cable()
-        arguments = ["cluster", "init", fabric, "--out", self._file, "--deliver-to", NETWORK]
+        arguments = ["cluster", "init", fabric, "--out", self._file, "--deliver-to", NETWORK, *options]
         for name, address in self._addresses.items():
             arguments += [
-                "--control-machine" if name in CONTROL_MACHINES else "--machine",
+                "--control-machine" if name in control else "--machine",
                 f"{name}={address}",
             ]
         subprocess.check_call([command(), *arguments], stdout=subprocess.DEVNULL)
@@ -51,11 +60,28 @@ class Machines(Processes):
 
     def cut(self, machine: str, others: Collection[str], *, resets: bool) -> None:
         """Let nothing pass between a machine and the others. With `resets`, a firewall answers TCP."""
-        for other in set(others) - {machine}:
-            for source, target in ((machine, other), (other, machine)):
-                rule = f"add rule ip cuts arriving ip saddr {self._addresses[source]}"
-                resetting = [f"{rule} meta l4proto tcp reject with tcp reset"] * resets
-                self._nft(target, *resetting, f"{rule} drop")
+        outwards = [(machine, other) for other in set(others) - {machine}]
+        self.prepare_cut(outwards + [way[::-1] for way in outwards], resets=resets)()
+
+    def prepare_cut(self, ways: Collection[tuple[str, str]], *, resets: bool) -> Callable[[], None]:
+        """Return what drops all traffic from each source to its target, within a few milliseconds."""
+        scripts = defaultdict(str)
+        for source, target in ways:
+            rule = f"add rule ip cuts arriving ip saddr {self._addresses[source]}"
+            scripts[target] += f"{rule} meta l4proto tcp reject with tcp reset\n" * resets + f"{rule} drop\n"
+        waiting = {
+            target: subprocess.Popen([*self._inside(target), "nft", "-f", "-"], stdin=subprocess.PIPE)
+            for target in scripts
+        }
+
+        def cut() -> None:
+            for target, nft in waiting.items():
+                with nft.stdin:
+                    nft.stdin.write(scripts[target].encode())
+            if sum(abs(nft.wait()) for nft in waiting.values()):
+                raise ChildProcessError("nft did not make a cut")
+
+        return cut
 
     def heal(self) -> None:
         for machine in self._addresses:

@@ -43,12 +43,16 @@ class Record:
         return f"{at - self.setup['at']:.2f} s"
 
 
-def read_record(folder: Path) -> Record:
+def read_notes(folder: Path) -> defaultdict[str, list[Note]]:
     """Reads every *.jsonl, so that faults injected from elsewhere can be added in a file of their own."""
     notes = defaultdict(list)
     for file in sorted(folder.glob("*.jsonl")):
         with file.open() as lines:
             for note in map(json.loads, lines):
                 notes[note["kind"]].append(note)
+    return notes
+
+
+def read_record(folder: Path) -> Record:
     sent, received = np.fromfile(folder / "sent.bin", SENT), np.fromfile(folder / "received.bin", RECEIVED)
-    return Record(notes, sent, received)
+    return Record(read_notes(folder), sent, received)

@@ -123,7 +123,7 @@ class Run:
         *others, pulse, scratch = writers
         backing_up = []
         if self.processes:
-            backing_up = [partial(_every, 25, partial(backups.back_up, self.recorder, self.processes.state))]
+            backing_up = [partial(every, 25, partial(backups.back_up, self.recorder, self.processes.state))]
         return [
             *backing_up,
             *(partial(writer.work, self.settings.gap_s * len(others)) for writer in others),
@@ -139,7 +139,7 @@ class Run:
         periods_s = {observer.events: 2, observer.switches: 3, observer.capture: 2, observer.arrays: 1}
         if self.processes:
             periods_s[partial(observer.footprint, self.processes)] = 20
-        return [partial(_every, period_s, read) for read, period_s in periods_s.items()]
+        return [partial(every, period_s, read) for read, period_s in periods_s.items()]
 
     def _phases(self) -> None:
         """The phases share the time, in as many rounds as it takes to keep each of them short."""
@@ -176,29 +176,33 @@ class Run:
             time.sleep(0.5)
         return False
 
-    @contextlib.contextmanager
-    def _jobs(self, jobs: list[Job]) -> Iterator[None]:
-        """A job that breaks is noted, and fails the run: the record would look calmer than it should."""
-        stop = threading.Event()
+    def _jobs(self, jobs: list[Job]) -> contextlib.AbstractContextManager[None]:
+        return in_threads(jobs, self.recorder)
 
-        def guarded(job: Job) -> None:
-            try:
-                job(stop)
-            except Exception:
-                traceback.print_exc()
-                self.recorder.note("mishap", at=time.time(), what=traceback.format_exc(limit=-1))
 
-        threads = [threading.Thread(target=guarded, args=(job,), daemon=True) for job in jobs]
-        for thread in threads:
-            thread.start()
+@contextlib.contextmanager
+def in_threads(jobs: list[Job], recorder: Recorder) -> Iterator[None]:
+    """A job that breaks is noted, and fails the run: the record would look calmer than it should."""
+    stop = threading.Event()
+
+    def guarded(job: Job) -> None:
         try:
-            yield
-        finally:
-            stop.set()
-        for thread in threads:
-            thread.join()
+            job(stop)
+        except Exception:
+            traceback.print_exc()
+            recorder.note("mishap", at=time.time(), what=traceback.format_exc(limit=-1))
+
+    threads = [threading.Thread(target=guarded, args=(job,), daemon=True) for job in jobs]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+    for thread in threads:
+        thread.join()
 
 
-def _every(period_s: float, read: Callable[[], object], stop: threading.Event) -> None:
+def every(period_s: float, read: Callable[[], object], stop: threading.Event) -> None:
     while not stop.wait(period_s):
         read()

@@ -10,7 +10,7 @@ import pytest
 from benchmarks.promises import doctor, errands
 from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
-from benchmarks.promises.verdicts import PROMISES, arrays
+from benchmarks.promises.verdicts import PROMISES, arrays, order
 from benchmarks.promises.verdicts.evidence import Evidence
 
 NAMES = (TALLY, WRITTEN, "probe.pulse", "probe.scratch")
@@ -30,7 +30,7 @@ LIES_TOLD = {
     "accounts_balance": 3,
     "errors_are_problems": 1,
     "unknown_keys_are_errors": 1,
-    "drops_have_true_reasons": 8,
+    "drops_have_true_reasons": 11,
     "counts_keep_up": 7,
     "registers_keep_count": 5,
     "lost_writes_are_reported": 4,
@@ -129,6 +129,12 @@ def test_a_verdict_passes_the_truth_and_finds_each_lie(name):
         with contextlib.suppress(doctor.NothingToDoctorError):
             found.append(bool(doctor.exposed(check, lie, record, set())))
     assert found == [True] * LIES_TOLD[name]
+
+
+def test_a_flow_may_reach_its_port_out_of_order_after_a_failure():
+    record = faultless_record()
+    doctor.overtake("switch", "kill", -3, 40)(record)
+    assert order.flows_keep_order(Evidence(record)).breaches == []
 
 
 def test_a_host_that_no_reading_showed_may_lose_counts_if_that_is_reported():

@@ -98,6 +98,15 @@ TARGETS: tuple[Check, ...] = (
 )
 
 
+def describe(name: str, finding: Finding, good: str = "held", bad: str = "BROKEN") -> list[str]:
+    verdict = bad if finding.breaches else good if finding.cases else "untried"
+    lines = [f"{verdict:8}{name:32}{finding.cases:9}  {finding.remark}".rstrip()]
+    lines += [f"        {breach[:300]}" for breach in finding.breaches[:SHOWN_BREACHES]]
+    if len(finding.breaches) > SHOWN_BREACHES:
+        lines.append(f"        and {len(finding.breaches) - SHOWN_BREACHES} more")
+    return lines
+
+
 def report(record: Record) -> tuple[str, bool]:
     """One verdict for each check, then the figures; and whether the run passed."""
     seen, lines = Evidence(record), [str(record.setup["settings"])]
@@ -112,12 +121,8 @@ def report(record: Record) -> tuple[str, bool]:
     passed = not flaws
     for check in PROMISES + TARGETS:
         finding = check(seen)
-        good, bad = ("held", "BROKEN") if check in PROMISES else ("met", "MISSED")
-        verdict = bad if finding.breaches else good if finding.cases else "untried"
-        lines.append(f"{verdict:8}{check.__name__:32}{finding.cases:9}  {finding.remark}".rstrip())
-        lines += [f"        {breach[:300]}" for breach in finding.breaches[:SHOWN_BREACHES]]
-        if len(finding.breaches) > SHOWN_BREACHES:
-            lines.append(f"        and {len(finding.breaches) - SHOWN_BREACHES} more")
+        words = ("held", "BROKEN") if check in PROMISES else ("met", "MISSED")
+        lines += describe(check.__name__, finding, *words)
         passed &= not finding.breaches
     phases = [f"{p['name']} at {record.when(p['at'])} (load {p['load']:.0f})" for p in record.notes["phase"]]
     lines += ["", ", ".join(phases), timing.describe_faults(seen), *timing.describe_losses(seen)]

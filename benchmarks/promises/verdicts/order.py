@@ -1,14 +1,11 @@
-"""The promise that a flip does not reorder a flow, held against the order of arrival in every flow."""
+"""The promise that edits and drains reorder nothing, held against the order of arrival in every flow."""
 
 from collections import defaultdict
 
 import numpy as np
 
 from .evidence import Evidence, Finding
-from .excuses import CRASH_S
-
-_FLIPS = ("flipped", "detoured", "stranded")
-_HEARD_WITHIN_S = 0.1  # From a flip's event until the rack takes the new routes.
+from .excuses import RETURN_S
 
 
 def _overtaken(seen: Evidence, index: int) -> np.ndarray:
@@ -25,41 +22,27 @@ def _overtaken(seen: Evidence, index: int) -> np.ndarray:
     return np.concatenate(overtaken)
 
 
-def _first_overtaker_sent(seen: Evidence, serial: int) -> float:
-    at, stream, flow = seen.record.sent[serial].tolist()
-    later = seen.sent_between(stream, at, seen.fates.arrived[serial])
-    later = later[(seen.record.sent["flow"][later] == flow) & (seen.fates.copies[later] > 0)]
-    ahead = later[seen.fates.arrived[later] < seen.fates.arrived[serial]]
-    return seen.record.sent["at"][ahead].min(initial=seen.fates.arrived[serial])
-
-
-def _cause(seen: Evidence, name: str, serial: int, flips: np.ndarray) -> str:
-    """Empty if a backup, or a hop that returned, may have taken the first packet that passed this one."""
+def _cause(seen: Evidence, name: str, serial: int) -> str:
+    """Empty if a failure or a return, or the repair that follows each, may have let a later packet pass."""
     sent, arrived = seen.record.sent["at"][serial], seen.fates.arrived[serial]
     failures = [f for f in seen.excuses.failures_around(sent, arrived) if seen.excuses.hits(name, f)]
     if not failures:
         return "with none of their nodes failed"
-    if ((sent < flips) & (flips + _HEARD_WITHIN_S < _first_overtaker_sent(seen, serial))).any():
-        return "across a flip, in a failure"
-    turns = [at for failure in failures for at in (failure["at"], failure["until"])]
-    if not any(sent < at + CRASH_S and at < arrived for at in turns):
-        return "though no node had just failed or returned"
+    repairs = [span for f in failures for span in ((f["at"], f["at"] + RETURN_S), (f["until"], f["back"]))]
+    if not any(since < arrived and sent < until for since, until in repairs):
+        return "though no node had lately failed or returned"
     return ""
 
 
 def flows_keep_order(seen: Evidence) -> Finding:
-    """No flip reorders a flow, not even one that repairs a failure.
+    """A flow reaches its port in order, unless a node on its routes has lately failed or returned.
 
-    Only a node on the deployment's own routes may, as it fails or returns.
+    Order at a register has no such excuse: see `registers_keep_count`.
     """
     by_cause = defaultdict(list)
-    for index, name in enumerate(stream["name"] for stream in seen.streams):
-        events = (event for event in seen.record.notes["event"] if event["deployment"] == name)
-        flips = np.array([event["at_s"] for event in events if event["what"] in _FLIPS])
+    for index, stream in enumerate(seen.streams):
         for serial in _overtaken(seen, index):
-            by_cause[_cause(seen, name, serial, flips)].append(serial)
-    remark = f"{len(by_cause.pop('', ()))} were overtaken as a node failed or returned"
-    breaches = [
-        line for why, some in by_cause.items() for line in seen.bunches(some, f"were overtaken {why}")
-    ]
+            by_cause[_cause(seen, stream["name"], serial)].append(serial)
+    remark = f"{len(by_cause.pop('', ()))} were passed after a node had failed or returned"
+    breaches = [line for why, some in by_cause.items() for line in seen.bunches(some, f"were passed {why}")]
     return Finding(int(seen.fates.copies.sum()), breaches, remark)

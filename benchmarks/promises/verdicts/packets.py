@@ -17,7 +17,7 @@ TOO_LATE_S = 30
 COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their generation has closed.
 SETTLED_S = 2  # A failure this soon after a return could hold up the same packets.
 _PROGRAMS_REASONS = ("program", "no_such_port", "too_many_passes")
-_BY_FAILURES = ("no_path", "endpoint_overload", "clone_lost", "too_late")
+_BY_FAILURES = ("no_path", "endpoint_overload", "clone_lost", "too_late", "overtaken")
 _TOGETHER = "all by failures"  # A packet has one reason, though several may be true of it.
 _OTHER_TOTALS = ("entered", "replicated", "delivered", "register_losses")
 
@@ -245,6 +245,10 @@ def _possible_reasons(seen: Evidence, life: Life, serial: int) -> list[str]:
         or allowed.is_stopped(at, at),
         "clone_lost": stream["fan_out"] > 1 and bool(allowed.crashes_around(at, at + FLIGHT_S)),
         "too_late": stream.get("is_written") and any(f["back"] > at + TOO_LATE_S for f in failures),
+        "overtaken": any(
+            f["at"] - excuses.CRASH_S < at < f["struck"] + excuses.CRASH_S and allowed.hits(life.name, f)
+            for f in failures
+        ),
     }
     return [reason for reason in _BY_FAILURES if is_possible[reason]]
 
