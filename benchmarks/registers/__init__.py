@@ -1,0 +1,1 @@
+"""Faults aimed at flips and hand-overs, judged by what the promises about registers allow."""
