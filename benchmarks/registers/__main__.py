@@ -35,6 +35,9 @@ def parse_arguments() -> argparse.Namespace:
     add("record", type=Path, help="a new folder, for the record and the cluster's state and logs")
     add("--faults", type=int, help="how many, at least")
     add("--kinds", nargs="+", choices=FAULTS, default=list(FAULTS))
+    add(
+        "--changes", type=int, default=1, help="in each round; more give harder cases, and excuse more losses"
+    )
     add("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
     add("--pps", type=int, default=500, help="packets a second, in all")
     add("--spines", type=int, default=1, help="in each of the four pods; only they run tables")
@@ -77,7 +80,9 @@ def _play(rounds: Rounds, given: argparse.Namespace) -> None:
         in_threads([partial(read_registers, api, recorder)], recorder),
     ):
         time.sleep(4)
-        while rounds.play() and rounds.faults < given.faults and not (recorder.folder / "stop").exists():
+        while rounds.faults < given.faults and not (recorder.folder / "stop").exists():
+            if not rounds.play(given.changes):
+                return
             print(f"{time.strftime('%X')} {rounds.faults} faults", flush=True)
 
 

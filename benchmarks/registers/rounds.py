@@ -1,4 +1,4 @@
-"""A round is one edit, undo or drain, with faults aimed at its flips, and a wait until all is at rest."""
+"""A round is some edits, undos or drains, with faults aimed at their flips, and a wait for rest."""
 
 import contextlib
 import itertools
@@ -56,34 +56,31 @@ class Rounds:
                 raise TimeoutError(f"the first versions did not go live: {unrest}")
             time.sleep(0.2)
 
-    def play(self) -> bool:
-        """Play one round, and say whether the cluster came to rest."""
-        tenant, began = self.rng.choice(TENANTS), time.time()
-        change = self.rng.choice(["edit", "edit", "undo", "drain", "drain"])
+    def play(self, changes: int) -> bool:
+        """Play one round, with no rest between its changes. Say whether the cluster then came to rest."""
+        began = time.time()
+        for _ in range(changes):
+            self._change_under_faults()
+        mended = time.time()
+        unrest, rows = self._rest()
+        times = {"began": began, "mended": mended, "ended": time.time()}
+        self.recorder.note("round", unrest=unrest, rows={row["name"]: row for row in rows}, **times)
+        return not unrest
+
+    def _change_under_faults(self) -> None:
+        tenant, change = self.rng.choice(TENANTS), self.rng.choice(["edit", "edit", "undo", "drain", "drain"])
         kinds = self.rng.choices(self.kinds, [FAULTS[kind] for kind in self.kinds], k=self._fault_count())
         cuts = [kind for kind in kinds if kind in CUTS]
         kinds = [kind for kind in kinds if kind not in CUTS] + cuts[:1]
         self._victims.clear()
+        self.recorder.note("change", tenant=tenant.name, change=change, at=time.time())
         with ThreadPoolExecutor(4) as pool:
             faults = [pool.submit(self._fault, k, tenant, random.Random(self.rng.random())) for k in kinds]
             time.sleep(0.15)  # Cuts are being prepared.
             with self._changing(change, tenant):
                 for fault in faults:
                     fault.result()
-                self.faults += len(faults)
-                mended = time.time()
-        unrest, rows = self._rest()
-        self.recorder.note(
-            "round",
-            tenant=tenant.name,
-            change=change,
-            began=began,
-            mended=mended,
-            ended=time.time(),
-            unrest=unrest,
-            rows={row["name"]: row for row in rows},
-        )
-        return not unrest
+        self.faults += len(faults)
 
     def _fault_count(self) -> int:
         return self.rng.choices([0, 1, 2, 3], [1, 8, 8, 3])[0]
@@ -93,9 +90,8 @@ class Rounds:
     @contextlib.contextmanager
     def _changing(self, change: str, tenant: Tenant) -> Iterator[None]:
         if change == "drain":
-            members = self.rng.choice(list(self.stages.of(tenant.name)[-1]["registers"].values()))
-            switch = members[self.rng.choice(["owner", "owner", "standby", "arbiter"])] or members["owner"]
-            with self._drained(members["owner"] if switch.startswith("rack") else switch):
+            switch = self._member(tenant, self.rng.choice(["owner", "owner", "standby", "arbiter"]), self.rng)
+            with self._drained(switch.replace("rack-", "leaf-") + "1" * switch.startswith("rack")):
                 yield
             return
         if change == "undo":
@@ -145,14 +141,17 @@ class Rounds:
             aim()
         else:
             aim()
-            node = "" if kind == "pause the leader" else self._member(tenant, role, rng)
-            node = node or self.machines.named("orchestrator")[0]
+            is_the_leader = kind == "pause the leader"
+            node = (
+                self.machines.named("orchestrator")[0] if is_the_leader else self._member(tenant, role, rng)
+            )
             if node in self._victims:
                 node = rng.choice([n for n in self.machines.named("switch") if n not in self._victims])
             self._victims.add(node)
-            strike, mend = self._signals(node, is_fatal=kind == "kill" and not node.startswith("rack"))
+            if node.startswith("rack") or (is_the_leader and not node.startswith("orchestrator")):
+                kind = "pause"  # A killed rack could not count what it lost.
+            strike, mend = self._signals(node, is_fatal=kind == "kill")
             said = {"node": node}
-            kind = "pause" if node.startswith("rack") else kind
         at = time.time()
         strike()
         struck, generations = time.time(), self.stages.generations

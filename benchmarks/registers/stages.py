@@ -17,7 +17,7 @@ from tasuki.rollout.state import Generation, Stage
 from tasuki.store import ledger, open_store, records
 from tasuki.store.backends.interface import KeyRange
 
-POLL_S = 0.008
+POLL_S = 0.02
 
 
 class Stages:

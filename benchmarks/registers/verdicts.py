@@ -53,10 +53,15 @@ class Evidence:
         own = self.record.sent["tenant"] == TENANTS.index(tenant)
         return np.nonzero((self.copies[:, : tenant.fan_out] == 0) & own[:, None])[0]
 
-    def is_near_a_failure(self, serials: np.ndarray) -> np.ndarray:
+    def is_near_a_failure(self, tenant: Tenant, serials: np.ndarray) -> np.ndarray:
+        """Say which were sent within 1 s of one, or on a machine so slow that they were still on their way."""
         at, near = self.record.sent["at"][serials], np.zeros(len(serials), bool)
+        arrivals = self.arrivals_of(tenant)
+        arrived, sent = arrivals["at"].copy(), self.record.sent["at"][arrivals["serial"]]
         for failure in self.failures:
-            near |= (failure["at"] - CRASH_S < at) & (at < failure["struck"] + CRASH_S)
+            first, last = np.searchsorted(arrived, [failure["at"] - CRASH_S, failure["at"]])
+            since = sent[first:last].min(initial=failure["at"] - CRASH_S)
+            near |= (since < at) & (at < failure["struck"] + CRASH_S)
         return near
 
     def failures_in(self, played: Note) -> list[Note]:
@@ -248,7 +253,7 @@ def a_failure_costs_a_second(seen: Evidence) -> Finding:
     breaches, cases = [], 0
     for tenant in TENANTS:
         missing = seen.missing(tenant)
-        lost = missing[~seen.is_near_a_failure(missing) & ~_may_lack_a_path(seen, tenant, missing)]
+        lost = missing[~seen.is_near_a_failure(tenant, missing) & ~_may_lack_a_path(seen, tenant, missing)]
         breaches += seen.bunches(
             seen.record.sent["at"][lost], f"packets of {tenant.name} were lost with a path"
         )
@@ -261,7 +266,7 @@ def overtaken_only_at_failures(seen: Evidence) -> Finding:
     breaches, cases = [], 0
     for tenant in TENANTS:
         missing = seen.missing(tenant)
-        times, used, counted = seen.record.sent["at"][missing[seen.is_near_a_failure(missing)]], 0, 0
+        times, used, counted = seen.record.sent["at"][missing[seen.is_near_a_failure(tenant, missing)]], 0, 0
         for reading in seen.record.notes["counts"]:
             rise = reading["drops"].get(tenant.name, {}).get("overtaken", 0) - counted
             first, last = np.searchsorted(times, [reading["began"] - COUNTED_WITHIN_S, reading["ended"]])
