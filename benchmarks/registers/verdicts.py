@@ -54,7 +54,7 @@ class Evidence:
         return np.nonzero((self.copies[:, : tenant.fan_out] == 0) & own[:, None])[0]
 
     def is_near_a_failure(self, tenant: Tenant, serials: np.ndarray) -> np.ndarray:
-        """Say which were sent within 1 s of one, or on a machine so slow that they were still on their way."""
+        """Say which were sent within 1 s of one. On a slow machine, older packets are still under way."""
         at, near = self.record.sent["at"][serials], np.zeros(len(serials), bool)
         arrivals = self.arrivals_of(tenant)
         arrived, sent = arrivals["at"].copy(), self.record.sent["at"][arrivals["serial"]]
@@ -326,7 +326,8 @@ def all_comes_to_rest(seen: Evidence) -> Finding:
     return Finding(len(notes["round"]), breaches, spread([p["ended"] - p["mended"] for p in notes["round"]]))
 
 
-CHECKS: tuple[Callable[[Evidence], Finding], ...] = (
+Check = Callable[[Evidence], Finding]
+CHECKS: tuple[Check, ...] = (
     none_mangled,
     none_duplicated,
     no_count_twice,
