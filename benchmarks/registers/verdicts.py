@@ -73,14 +73,11 @@ class Evidence:
         return [played for played, rise in zip(rounds, np.diff(totals, prepend=0), strict=True) if rise]
 
     def histories(self) -> Iterator[tuple[Tenant, str, float, float, np.ndarray]]:
-        """Yield each register's visits, in spans of time. Only a reported loss ends a span."""
+        """Yield each register's visits, in spans of time. Only a kill with a reported loss ends one."""
         for tenant in TENANTS:
             losses = self.rounds_with_a_loss(tenant)
             starts = [-np.inf, *(played["ended"] for played in losses)]
-            ends = [
-                *(min(f["at"] for f in self.failures_in(p) or [{"at": p["began"]}]) for p in losses),
-                np.inf,
-            ]
+            ends = [*map(self._first_kill_in, losses), np.inf]
             for register in tenant.registers:
                 visits = self._visits(tenant, register)
                 for start, end in zip(starts, ends, strict=True):
@@ -91,6 +88,9 @@ class Evidence:
                         end,
                         visits[(start < visits["sent"]) & (visits["shown"] < end)],
                     )
+
+    def _first_kill_in(self, played: Note) -> float:
+        return min((f["at"] for f in self.failures_in(played) if f["how"] == "kill"), default=played["ended"])
 
     def _visits(self, tenant: Tenant, register: str) -> np.ndarray:
         """Copies that show the same count from before they were made are one visit."""
