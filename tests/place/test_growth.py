@@ -62,6 +62,10 @@ def test_a_tunnel_that_would_overload_a_link_is_refused_and_one_that_fits_is_not
     assert not is_refused(program_with(WRAP), 24)
 
 
-@pytest.mark.xfail(reason="Nothing is reserved for growth that depends on entries or packets.", strict=True)
-def test_so_is_a_tunnel_that_only_its_entries_make_one():
+@pytest.mark.xfail(
+    reason="Nothing is reserved for growth that depends on entries or packets.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_an_overload_by_headers_that_only_some_entries_add_is_refused():
     assert is_refused(program_with(WRAP, PASS), 20)

@@ -248,9 +248,11 @@ def test_a_rack_with_one_leaf_that_has_lost_its_uplinks_still_reaches_itself():
 
 
 @pytest.mark.xfail(
-    reason="They wait with the packets that another leaf could take out of the rack.", strict=True
+    reason="They wait with the packets that another leaf could take out of the rack.",
+    raises=AssertionError,
+    strict=True,
 )
-def test_so_it_does_if_that_leaf_owns_a_register():
+def test_a_rack_reaches_itself_though_the_leaf_that_owns_its_register_has_no_uplinks():
     assert all(packet.delivered for packet in local_packets_with_no_leader(cut_leaves=1, segment="X"))
 
 

@@ -81,7 +81,9 @@ def test_that_drain_ends_even_if_the_control_plane_never_reaches_the_rack():
     assert {cluster.situation.admin_state(switch) for switch in asked} == {AdminState.DRAINED}
 
 
-@pytest.mark.xfail(reason="Only the copies of a version's own placement are used.", strict=True)
+@pytest.mark.xfail(
+    reason="Only the copies of a version's own placement are used.", raises=AssertionError, strict=True
+)
 def test_flows_that_lose_every_copy_go_on_by_a_switch_that_still_has_their_segment():
     cluster = Scenario(small_clos(pods=3, spines=4))
     build = cluster.build("a", "x")

@@ -37,13 +37,17 @@ def half_processed_on_a_switch_that_misses_a_flip() -> tuple[Scenario, list]:
     return cluster, sent
 
 
-@pytest.mark.xfail(reason="A switch learns that an idle link is dead only from a packet.", strict=True)
+@pytest.mark.xfail(
+    reason="A switch learns that an idle link is dead only from a packet.", raises=AssertionError, strict=True
+)
 def test_the_first_packets_to_reach_a_switch_with_no_way_on_are_not_lost():
     _, sent = sent_to_a_switch_with_no_way_on()
     assert all(packet.delivered for packet in sent)
 
 
-@pytest.mark.xfail(reason="Only the build that began a packet can finish it.", strict=True)
+@pytest.mark.xfail(
+    reason="Only the build that began a packet can finish it.", raises=AssertionError, strict=True
+)
 def test_half_processed_packets_outlast_a_flip_that_their_switch_has_missed():
     _, sent = half_processed_on_a_switch_that_misses_a_flip()
     assert all(packet.delivered for packet in sent)

@@ -112,7 +112,7 @@ def test_a_tenants_deep_queue_for_a_link_does_not_slow_a_drain():
 
 
 @waits_for_the_queue
-def test_nor_does_it_slow_another_tenants_edit():
+def test_a_tenants_deep_queue_for_a_link_does_not_slow_another_tenants_edit():
     cluster = with_a_deep_queue()
     assert cluster.submit("b", "x", copies=1, blocks=9) is None
     idle(cluster, 10)
@@ -152,7 +152,9 @@ def test_two_spares_that_a_failure_has_delayed_do_not_wait_for_each_others_switc
 
 
 @pytest.mark.xfail(
-    reason="The rehearsal moves only the traffic that a drain or a flip itself must move.", strict=True
+    reason="The rehearsal moves only the traffic that a drain or a flip itself must move.",
+    raises=AssertionError,
+    strict=True,
 )
 def test_no_edit_is_refused_that_an_exhaustive_search_can_place():
     assert ("edit", "needless") not in needless.play(62)

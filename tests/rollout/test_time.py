@@ -102,7 +102,11 @@ def test_a_drain_that_is_slow_to_fail_is_not_tried_again_and_again_while_edits_w
     assert cluster.now_s < began_s + 10
 
 
-@pytest.mark.xfail(reason="What was worked out for an edit is kept in its leader's memory.", strict=True)
+@pytest.mark.xfail(
+    reason="What was worked out for an edit is kept in its leader's memory.",
+    raises=AssertionError,
+    strict=True,
+)
 def test_an_edit_gets_through_leaders_that_each_last_for_half_of_its_work():
     """Splitting, placing and rehearsing each take a second, and its client sends it to each new leader."""
     cluster = Scenario()

@@ -51,8 +51,12 @@ def test_where_the_plain_split_does_not_fit_the_other_says_which_frames_it_takes
     assert not differences(LOOPING, chain, NO_ENTRIES, [(1, longest)])
 
 
-@pytest.mark.xfail(reason="A replayed parser keeps what it consumes in one field, of 2 KB.", strict=True)
-def test_that_split_takes_all_the_frames_that_its_links_would():
+@pytest.mark.xfail(
+    reason="A replayed parser keeps what it consumes in one field, of 2 KB.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_the_split_of_a_looping_parser_takes_jumbo_frames():
     chain = split_for(LOOPING, mtu_bytes=9000, carried_budget_bytes=split_for(LOOPING).carried_bytes)
     assert chain.frame_limit_bytes is None
 

@@ -304,6 +304,10 @@ def test_a_later_pass_is_counted_without_its_envelope():
     assert (switch.state.packets["seen", 0], switch.state.octets["seen", 0]) == (2, 2 * len(frame()))
 
 
-@pytest.mark.xfail(reason="The frame that came is gone, so the clone cannot be parsed again.", strict=True)
+@pytest.mark.xfail(
+    reason="The frame that came is gone, so the clone cannot be parsed again.",
+    raises=AssertionError,
+    strict=True,
+)
 def test_a_clone_on_a_later_pass_is_supported_where_the_deparser_leaves_a_header_out():
     assert isinstance(split_within(46, cloning_a_frame_that_is_lost()), Split)

@@ -128,7 +128,7 @@ def test_a_switch_that_only_forwards_its_packets_is_drained(earlier_writes, has_
 
 
 @pytest.mark.xfail(reason="Its successor cannot apply the write either.", raises=AssertionError, strict=True)
-def test_so_is_one_that_runs_a_segment():
+def test_a_switch_that_runs_a_segment_is_drained_though_a_write_fails():
     cluster = with_a_write_that_fails()
     ask_for(cluster, "m", [hosts_of(cluster.situation, cluster.deployment("a"))[0]])
     cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=15)

@@ -130,7 +130,7 @@ async def test_a_frame_that_grows_is_answered_though_its_rack_has_restarted_sinc
 
 
 @pytest.mark.xfail(reason="Only its process had the frame to quote.", raises=AssertionError, strict=True)
-async def test_so_it_is_if_its_rack_has_crashed(start_rig):
+async def test_a_frame_that_grows_is_answered_though_its_rack_has_crashed(start_rig):
     rig = await start_rig(segments=tunnel_segment, elsewhere={"west"})
     with socket_keeper_apart(rig.directory.nodes["west"].process_probe):
         west = await rig.start_late("west")
