@@ -90,7 +90,7 @@ the same number of new segments.
 
 ## What it came to
 
-[results.md](../../docs/results.md#the-main-job) has the table. The burst went from 14 s to 8, and the first deployments from 16 to 20 s to 11 to 16.
+[results.md](../runs/results-of-0.1.0-to-0.4.0.md#the-main-job) has the table. The burst went from 14 s to 8, and the first deployments from 16 to 20 s to 11 to 16.
 Most targets of time are still missed.
 
 - One run had a host that withheld 700 s of its cores' time. There the first deployments took 25.5 s, the drains 10.0 and 14.0 s with edits of up to 11.4 s, and the

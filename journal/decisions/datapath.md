@@ -6,7 +6,7 @@ make the batches larger. Rollouts waited out the same rests.
 
 Figures are from `benchmarks/packets/line_rate.py` on `kestrel`, with 3,840 flows and 8 rows a table unless they
 say otherwise. The machine was an otherwise idle one of 32 threads (EPYC, Zen 3), and each figure is one run.
-Final figures are in [results.md](../../docs/results.md#packets).
+Final figures are in [results.md](../runs/results-of-0.1.0-to-0.4.0.md#packets).
 
 ## What goes into C
 

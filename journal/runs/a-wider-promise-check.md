@@ -120,4 +120,4 @@ The first run's own receiver dropped 39 packets, on which no breach rests. In th
 | P91 | `copies_return` | Copies took 47 to 131 s, four times. It reads the latest version, so a pause or a slow edit counts too. |
 | P109 | `memory_levels_off`, `store_levels_off` | In half an hour tags and room levelled off. The orchestrators' memory still rose by 5%, the endpoints' by 3.5%, and the store's data by 6%, to 9 MB. |
 
-In the soak, 1,203 packets were excused that were overtaken as a node failed or returned. [Later runs](../../docs/promise-check.md#results) have a page of their own.
+In the soak, 1,203 packets were excused that were overtaken as a node failed or returned. [Later runs](promise-checks-of-0.3.0-and-0.4.0.md) have a page of their own.

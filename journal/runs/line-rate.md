@@ -19,7 +19,7 @@ An otherwise idle virtual machine with 32 hardware threads. One run each, all at
 
 In the last three no packet was wrong and no register slipped. In the last, 75 of 77 edits were live within
 5 s; the two others came while the drain was under way. It is a minute short of the five. A later run of that
-length is in [results.md](../../docs/results.md#packets). The rows differ in more than their commits, so they do not apportion the gain.
+length is in [results.md](results-of-0.1.0-to-0.4.0.md#packets). The rows differ in more than their commits, so they do not apportion the gain.
 
 **What failed first** was not the total but one process. All 144,000 packets a second of the largest tenant
 pass the one owner of its registers. On a full machine that process got 40% of a core and needed more. Its

@@ -7,4 +7,4 @@ to itself wait. Beyond 128 MB they are dropped, and counted.
 
 **Fix.** For other segments it is [mended](a-dead-spine-stopped-a-racks-own-traffic.md).
 
-**Test.** `test_so_it_does_if_that_leaf_owns_a_register` in `tests/rollout/test_dead_links.py` is expected to fail.
+**Test.** `test_a_rack_reaches_itself_though_the_leaf_that_owns_its_register_has_no_uplinks` in `tests/rollout/test_dead_links.py` is expected to fail.

@@ -1,4 +1,4 @@
-# Some refusals are needless (open)
+# Open: some refusals are needless
 
 **Seen.** On fabrics of five to seven switches, an exhaustive search places some of the versions that are refused (`python -m
 tests.simulator.needless`). None of those refusals is called proven.

@@ -6,6 +6,6 @@
 
 **Fix.** None tried. A log and a skip would each need several fields.
 
-**Test.** `test_that_split_takes_all_the_frames_that_its_links_would` in `tests/split/test_jumbo_frames.py` is expected to fail.
+**Test.** `test_the_split_of_a_looping_parser_takes_jumbo_frames` in `tests/split/test_jumbo_frames.py` is expected to fail.
 
 **Found by.** A review of the splitter.

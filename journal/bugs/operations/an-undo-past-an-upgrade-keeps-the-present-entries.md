@@ -1,4 +1,6 @@
-# Open: an undo to a version that 0.3.0 replaced can keep the present entries
+# An undo to a version that 0.3.0 replaced can keep the present entries
+
+> **Mended in 0.5.0** by refusing that undo.
 
 **Seen.** A version with `keep_entries` was both acknowledged and replaced by Tasuki 0.3.0. After the upgrade, an undo to it brings back its
 program, with the entries of the latest version.

@@ -8,6 +8,6 @@ on](../operations/a-grown-frame-got-no-icmp-in-an-upgrade.md).
 
 **Fix.** None tried. The frames would have to be kept outside the process.
 
-**Test.** `test_so_it_is_if_its_rack_has_crashed` in `tests/emulator/node/test_grown.py` is expected to fail.
+**Test.** `test_a_frame_that_grows_is_answered_though_its_rack_has_crashed` in `tests/emulator/node/test_grown.py` is expected to fail.
 
 **Found by.** The developer of that fix.

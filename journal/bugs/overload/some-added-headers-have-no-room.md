@@ -6,6 +6,6 @@
 
 **Fix.** To reserve the greatest growth [lost](added-headers-were-not-reserved.md): it could refuse demands that fit.
 
-**Test.** `test_so_is_a_tunnel_that_only_its_entries_make_one` in `tests/place/test_growth.py` is expected to fail.
+**Test.** `test_an_overload_by_headers_that_only_some_entries_add_is_refused` in `tests/place/test_growth.py` is expected to fail.
 
 **Found by.** The independent review of the packet engine in 0.3.0.

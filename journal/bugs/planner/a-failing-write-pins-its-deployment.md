@@ -13,7 +13,7 @@ A move or an edit still waits if one of its hosts fails. Those have replicas of 
 met. To bring them to exactly that, the leader would have to split a record that fails, and to know every stamp that a predecessor has sent.
 No write is known that fails by itself.
 
-**Test.** `tests/writes/test_failing_feeds.py`. `test_so_is_one_that_runs_a_segment` is expected to fail. 400 more seeds of its world, in which
+**Test.** `tests/writes/test_failing_feeds.py`. `test_a_switch_that_runs_a_segment_is_drained_though_a_write_fails` is expected to fail. 400 more seeds of its world, in which
 half of the switches fail now and then, broke no promise, and let 689 sets of routes through that way.
 
 **Cost.** If the hosts take no feed at all, the drain of such a spine is `blocked` after 10 s, and not at once.

@@ -1,4 +1,6 @@
-# Open: both holders of a register can run in a partition
+# Both holders of a register can run in a partition
+
+> **Mended in 0.5.0** by [terms and an arbiter](../../decisions/terms-and-an-arbiter.md). What follows holds only of two voters.
 
 **Seen.** In the simulator, with cuts and no crash, a counting register repeats some numbers. The loss is reported. The promise check and a review of the fixes for registers saw it too.
 

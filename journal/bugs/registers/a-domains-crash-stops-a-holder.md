@@ -1,4 +1,6 @@
-# Open: one domain's crash stops a holder in another
+# One domain's crash stops a holder in another
+
+> **Mended in 0.5.0** by [terms and an arbiter](../../decisions/terms-and-an-arbiter.md), given three domains. With two, `single_failure` names the one that has two voters.
 
 **Seen.** A tester of [the fix that lets one holder run](both-holders-ran-in-a-partition.md) crashed one of three machines, with no leader. Two deployments whose flows never touched
 that machine were stuck until the leader was back.

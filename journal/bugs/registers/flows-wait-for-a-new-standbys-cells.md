@@ -1,4 +1,6 @@
-# Open: flows stop while a new standby is sent a large register
+# Flows stop while a new standby is sent a large register
+
+> **Mended in 0.5.0** by [terms and an arbiter](../../decisions/terms-and-an-arbiter.md): a new holder catches up before the commit.
 
 **Seen.** A deployment had two filters of 256 KB, on links of 10 Mbit/s. When its standby was killed or drained, its packets were up to 16 s
 late. At 1ea91db3 a kill also shed 1,287 of 20,000 as `fabric_overload`, and a pause of 2 s up to 5,187.

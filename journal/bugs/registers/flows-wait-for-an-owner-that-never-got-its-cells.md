@@ -1,4 +1,6 @@
-# Open: flows wait for an owner that never got its cells
+# Flows wait for an owner that never got its cells
+
+> **Mended in 0.5.0** by [terms and an arbiter](../../decisions/terms-and-an-arbiter.md), unless the new owner's arbiter falls silent with it.
 
 **How it showed.** `tests.simulator --paths` failed at seed 5100358. A drain made a register's standby its owner, and that was cut off 0.2 s later, before the hand-over had ended.
 The old owner had every write and a path, and packets were dropped as `no_path` until the cut healed.

@@ -20,8 +20,7 @@ The machine stays right beside it for four reasons.
 interface              what a node asks of a datapath: start here
 frames                 the byte stream of a session
 thread, links, hosts   a datapath in Python: the twins of the C files in engine/native, which nodes run
-exports                likewise: register writes that go ahead of their packets
-shared                 what those four have in common
+shared                 what those three have in common
 ```
 """
 
