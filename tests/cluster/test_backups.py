@@ -96,7 +96,7 @@ def test_a_store_that_was_lost_replaces_no_good_backup(tmp_path):
         assert store(rig, "backup", file).returncode == 0
 
 
-def test_nor_does_a_new_store_that_is_in_use_and_has_counted_further(rig, tmp_path):
+def test_a_new_store_that_has_counted_further_replaces_no_good_backup(rig, tmp_path):
     store(rig, "backup", tmp_path / "file").check_returncode()
     earlier, another = read_backup(tmp_path / "file"), Scenario()
     another.deploy("a", "x")
@@ -381,7 +381,7 @@ def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path)
         assert mark_of(rig, "app", 100) == 7
 
 
-def test_so_it_is_with_its_fabric_for_an_orchestrator_that_was_started_with_another(tmp_path):
+def test_a_restore_gives_its_fabric_to_an_orchestrator_that_was_started_with_another(tmp_path):
     first, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
     (tmp_path / "jumbo").write_bytes(dump_fabric(replace(first, mtu_bytes=9000)))
     with (
@@ -413,7 +413,7 @@ def test_a_leader_is_ready_after_a_restore_although_a_switch_is_powered_off(tmp_
         eventually(lambda: httpx.get(f"{url}/readyz", trust_env=False).is_success)
 
 
-def test_so_it_is_while_the_controllers_are_out_of_reach(tmp_path):
+def test_a_restore_while_the_controllers_are_out_of_reach_freezes_no_leader(tmp_path):
     fabric, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
     with (
         running_cluster(fabric, here[1], orchestrators=1, restart=False) as cluster,

@@ -42,7 +42,7 @@ def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
         eventually(lambda: cells_of(rig, "app") == {3: 7})
 
 
-def test_so_do_the_buckets_of_its_meters(tmp_path):
+def test_the_buckets_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
     with running_rig(tmp_path) as rig, contextlib.ExitStack() as stack:
         rows = [externs.host(1, meter_config=externs.bursts(1, 1))]
         switch = deployed(rig, stack, copies=1, entries={"table_entries": rows}, **externs.KEYS)

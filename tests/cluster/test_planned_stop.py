@@ -146,7 +146,7 @@ def test_a_stop_counts_what_a_rack_keeps_for_a_port_that_has_not_opened(tmp_path
         assert held_by(rig, "app")[2:5] == (5, 0, {"no_path": 5})
 
 
-def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path):
+def test_a_cluster_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)
         before = rig.cluster.directory()
@@ -159,7 +159,7 @@ def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path
             assert rig.cluster.directory().nodes[RACKS[0]].vxlan == before.nodes[RACKS[0]].vxlan
 
 
-def test_it_does_so_after_a_change_of_the_fabric_has_pinned_the_supervisors_port(tmp_path):
+def test_a_changed_cluster_comes_up_again_although_its_supervisors_port_is_taken(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)
         rig.client.apply_fabric(

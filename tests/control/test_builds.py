@@ -188,7 +188,7 @@ def test_the_cells_that_unused_registers_keep_are_bounded(monkeypatch):
     assert reason.subjects == ("ingress.latest",)
 
 
-def test_so_is_their_number():
+def test_the_number_of_unused_registers_that_keep_cells_is_bounded():
     document, names = deployment(10), [f"r{number}" for number in range(1025)]
     arrays = [{"name": name, "id": 10 + at, "size": 1, "bitwidth": 8} for at, name in enumerate(names)]
     document["program"]["register_arrays"] += arrays

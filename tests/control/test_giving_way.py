@@ -62,7 +62,7 @@ def with_another_at(address):
     return SimpleNamespace(name="a", directory=SimpleNamespace(orchestrators={"b": Address(*address)}))
 
 
-async def test_one_that_is_cut_off_from_the_store_and_a_peer_holds_no_request(store, term, monkeypatch):
+async def test_a_leader_that_is_cut_off_from_the_store_and_a_peer_holds_no_request(store, term, monkeypatch):
     monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
     # With its queue full, a listener answers no further connection.
     with (
@@ -75,7 +75,7 @@ async def test_one_that_is_cut_off_from_the_store_and_a_peer_holds_no_request(st
             assert [type(each) for each in await asyncio.wait_for(waiting, PATIENCE_S)] == [DeposedError] * 2
 
 
-async def test_one_whose_peers_are_in_reach_waits_for_the_store(store, term, monkeypatch):
+async def test_a_leader_whose_peers_are_in_reach_waits_for_the_store(store, term, monkeypatch):
     monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
     monkeypatch.setattr(orchestrator, "CUT_OFF_AFTER_S", PATIENCE_S)
     looks = []
@@ -90,7 +90,9 @@ async def test_one_whose_peers_are_in_reach_waits_for_the_store(store, term, mon
             await term.commit({"key": b""})
 
 
-async def test_one_that_has_lost_only_the_store_holds_no_request_once_another_leads(store, term, monkeypatch):
+async def test_a_leader_that_has_lost_only_the_store_holds_no_request_once_another_leads(
+    store, term, monkeypatch
+):
     monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
     monkeypatch.setattr(orchestrator, "CUT_OFF_AFTER_S", PATIENCE_S)
     looks = []
@@ -108,7 +110,9 @@ async def test_one_that_has_lost_only_the_store_holds_no_request_once_another_le
     assert not lost.cancel()
 
 
-async def test_it_learns_of_that_other_from_the_controllers(store, term, monkeypatch):
+async def test_a_leader_without_the_store_learns_of_its_successor_from_the_controllers(
+    store, term, monkeypatch
+):
     """The controllers and the fleet are real, and so is the way from there to the term."""
     monkeypatch.setattr(orchestrator, "DEFAULT_TIMING", QUICK)
     monkeypatch.setattr(orchestrator, "REPORTS_DUE_S", 3600)
@@ -151,7 +155,7 @@ async def test_a_successor_leads_as_soon_as_is_promised(store, term, monkeypatch
     assert round(sum(slept_s), 3) <= promised_s
 
 
-async def test_one_that_can_start_no_solver_asks_for_relief(store, term, monkeypatch):
+async def test_a_leader_that_can_start_no_solver_asks_for_relief(store, term, monkeypatch):
     async def can_be_started():
         return False
 

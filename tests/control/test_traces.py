@@ -30,6 +30,6 @@ async def test_a_snapshot_that_a_flip_overtakes_is_taken_again(monkeypatch):
     assert await snapshot_beside(world, lambda: world.deploy("a", "y"), monkeypatch) == 2
 
 
-async def test_one_that_fails_for_another_reason_says_so(monkeypatch):
+async def test_a_snapshot_that_fails_with_no_flip_says_why(monkeypatch):
     with pytest.raises(UnavailableError):
         await snapshot_beside(Scenario(), lambda: None, monkeypatch)

@@ -54,7 +54,7 @@ class Bridge:
         eventually(lambda: self.client.deployment("bridge").delivered == delivered_before + len(reaches))
 
 
-def test_it_floods_until_it_has_learned_follows_a_move_and_forgets_a_silent_host(tmp_path):
+def test_the_bridge_floods_until_it_has_learned_follows_a_move_and_forgets_a_silent_host(tmp_path):
     with ExitStack() as stack:
         stack.enter_context(running_cluster(load_fabric((EXAMPLES / "fabric.json").read_bytes()), tmp_path))
         bridge = Bridge(stack.enter_context(Client.from_state(tmp_path)), stack)

@@ -71,7 +71,7 @@ def test_a_new_ingress_takes_the_buffered_packets_of_its_port_first(turns):
     assert scene.counts("tenant") == {"entered": scene.sent, "delivered": scene.sent}
 
 
-def test_so_it_does_if_a_packet_comes_in_the_very_turn_of_the_commit():
+def test_buffered_packets_go_first_though_a_packet_comes_in_the_turn_of_the_commit():
     scene = Scene(stateless(1))
     cut_off_and_buffer(scene, 3)
     scene.prepare(stateless(2))
@@ -218,7 +218,7 @@ def test_a_racks_only_uplink_that_is_fenced_in_a_flip_reorders_no_flow():
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
-def test_nor_do_two_uplinks_that_are_fenced_the_newer_first():
+def test_two_uplinks_that_are_fenced_in_a_flip_the_newer_first_reorder_no_flow():
     scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
     scene.prepare(second)
     scene.paused.update("ac")
@@ -405,7 +405,7 @@ def test_new_packets_do_not_pass_a_backlog_when_a_third_ingress_has_no_hop_yet()
     assert kept_its_order(scene)
 
 
-def test_nor_when_the_new_ingress_has_a_hop_for_only_some_of_its_groups():
+def test_new_packets_do_not_pass_a_backlog_when_only_some_groups_have_a_hop():
     scene = Scene(by(1, "ac"))
     cut_off_and_buffer(scene, 3 * TURN_PACKETS)
     scene.prepare(by(2, "a", "c"))
@@ -448,7 +448,7 @@ def test_what_a_dead_link_gives_back_to_two_generations_keeps_its_order(other_re
     assert kept_its_order(scene)
 
 
-def test_so_it_does_if_the_new_routes_prefer_the_other_leaf_and_that_dies_first():
+def test_returned_packets_keep_their_order_if_the_leaf_of_the_new_routes_dies_first():
     scene = queued_for_a_silent_leaf_in_a_flip(by(1, "ac"), by(2, "ca"))
     scene.run()
     for leaf in "ca":

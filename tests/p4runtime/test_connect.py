@@ -85,7 +85,7 @@ def test_a_controller_sees_only_a_delay_when_the_leader_changes(tmp_path, fault,
         assert primary.receive().packet.payload == frame(5)
 
 
-def test_it_is_served_over_tls_at_the_address_of_the_api(tmp_path):
+def test_a_controller_is_served_over_tls_at_the_address_of_the_api(tmp_path):
     authority = Authority()
     with ExitStack() as stack:
         ports = stack.enter_context(closing(PortClaims()))

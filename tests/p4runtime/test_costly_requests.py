@@ -263,7 +263,7 @@ def test_a_list_that_is_too_long_is_turned_down_without_a_look_at_each_item(name
     assert len(steps) < 1000
 
 
-def test_so_are_the_members_of_a_vast_value_set():
+def test_a_vast_value_set_is_turned_down_without_a_look_at_each_member():
     vast = ValueSet(1, "vast", 1 << 30, {1: 32}, (32,), ())
     members = [{"match": [{"field_id": 1, "exact": {"value": n.to_bytes(4)}}]} for n in range(40_000)]
     with pytest.raises(GRPCError, match="fields in all"):
@@ -291,7 +291,7 @@ def test_a_graph_that_repeats_long_names_beyond_all_use_is_turned_down(monkeypat
         splits._encoded_graph(SimpleNamespace(name="app"), b"", None)
 
 
-async def test_so_is_such_a_trace(monkeypatch):
+async def test_a_trace_that_repeats_long_names_beyond_all_use_is_turned_down(monkeypatch):
     async def run(job, _tenant):
         return job()
 

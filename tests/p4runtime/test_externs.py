@@ -198,7 +198,7 @@ def test_a_table_with_rates_keeps_its_buckets_when_it_grows(new_switch):
 
 
 @pytest.mark.parametrize("keep_entries", [True, False])
-def test_so_it_does_when_it_shrinks_and_its_rows_get_other_cells(new_switch, keep_entries):
+def test_a_table_keeps_its_buckets_when_it_shrinks_and_its_rows_get_other_cells(new_switch, keep_entries):
     def rows(addresses: range) -> list[dict]:
         return [host(address, meter_config=bursts(1, 2)) for address in addresses]
 

@@ -55,7 +55,7 @@ def test_a_newcomer_that_reaches_a_new_leader_first_does_not_take_the_primarys_p
 
 
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
-def test_nor_does_one_that_comes_after_a_relay_has_given_up_a_leader_whose_store_was_silent(tmp_path):
+def test_a_newcomer_does_not_take_the_primarys_place_after_a_silent_store(tmp_path):
     with running_rig(tmp_path, "etcd") as rig, ExitStack() as stack:
         switch = deployed(rig, stack)
         primary = switch.primary()

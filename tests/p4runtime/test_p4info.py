@@ -57,7 +57,7 @@ def test_another_programs_p4info_is_rejected(old, new, complaint):
         pipeline(P4INFO_TEXT.replace(old, new))
 
 
-def test_so_is_one_that_gives_an_action_more_parameters_than_it_has():
+def test_a_p4info_that_gives_an_action_more_parameters_than_it_has_is_rejected():
     info = p4i.P4Info.FromString(P4INFO.SerializeToString())
     next(each for each in info.actions if each.preamble.name == "ingress.drop").params.add(id=1, bitwidth=8)
     with pytest.raises(InputError, match="has 0 parameters"):

@@ -569,7 +569,7 @@ def test_a_restore_books_the_counts_that_have_left_their_switches_since_the_back
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_so_it_does_those_that_were_stored_for_a_switch_which_is_stopped_or_dead(is_stopped):
+def test_a_restore_books_the_counts_that_were_stored_for_a_stopped_or_dead_switch(is_stopped):
     cluster = counting_cluster()
     if is_stopped:
         stop(cluster)

@@ -422,7 +422,7 @@ def test_a_blocked_change_holds_up_no_restart_of_the_control_plane():
 
 
 @pytest.mark.parametrize("is_upgrading", [False, True])
-def test_nor_does_a_switch_that_cannot_be_drained_for_its_new_model(is_upgrading):
+def test_a_switch_that_cannot_be_drained_holds_up_no_restart_of_the_control_plane(is_upgrading):
     def ordered() -> list[set[str]]:
         return [{"store-0", "store-1"} & machines.orders(situation, name).keys() for name in "ab"]
 

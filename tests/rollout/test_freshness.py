@@ -90,7 +90,7 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
     assert term.step() == [False]
 
 
-def test_it_answers_in_the_end_with_no_controller_if_stale_counts_will_do():
+def test_a_leader_with_no_controller_answers_in_the_end_if_stale_counts_will_do():
     assert sum(Term().step(takes_s=60)) <= LONGEST_CATCH_UP_S
     term = settled()
     term.silent_since_s = term.now_s

@@ -74,7 +74,7 @@ def test_packets_for_a_rack_whose_cut_has_healed_outlast_a_drain_of_the_switch_t
     assert all(packet.delivered for packet in sent)
 
 
-def test_that_drain_ends_even_if_the_control_plane_never_reaches_the_rack():
+def test_the_drain_of_a_switch_with_packets_for_an_unheard_rack_ends():
     cluster, _ = draining_what_buffers_for_a_healed_rack()
     cluster.wait(25)
     asked = cluster.leader.state.maintenance["m"].switches

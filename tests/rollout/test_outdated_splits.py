@@ -60,12 +60,12 @@ def test_an_outdated_split_is_replaced_under_the_same_version_and_loses_nothing(
     assert (cluster.deployment("a").live_version, warnings(cluster)) == (1, [])
 
 
-def test_one_that_comes_out_the_same_is_no_longer_called_outdated():
+def test_a_split_that_comes_out_the_same_is_no_longer_called_outdated():
     cluster = with_an_outdated_split("pQ")
     cluster.until(lambda: serves_a_mended_split(cluster))
 
 
-def test_one_whose_replacement_adds_bytes_stays_with_a_warning_and_an_event():
+def test_a_split_whose_replacement_adds_bytes_stays_with_a_warning_and_an_event():
     cluster = with_an_outdated_split("xY", metadata_bytes=5)
     cluster.wait(20)
     [event] = [event for event in cluster.leader.state.events.values() if event.kind == "outdated"]
@@ -73,7 +73,7 @@ def test_one_whose_replacement_adds_bytes_stays_with_a_warning_and_an_event():
     assert warnings(cluster) == ["outdated_split"]
 
 
-def test_one_that_is_known_to_be_wrong_is_replaced_even_if_that_adds_bytes():
+def test_a_split_that_is_known_to_be_wrong_is_replaced_even_if_that_adds_bytes():
     cluster = with_an_outdated_split("xY", metadata_bytes=5)
     cluster.mended_split = replace(cluster.mended_split, was_misread=True)
     cluster.until(lambda: serves_a_mended_split(cluster), within_s=60)

@@ -89,7 +89,7 @@ def test_counts_say_that_they_are_stale_while_a_rack_counts_unheard():
 
 
 @pytest.mark.parametrize("is_missed", [True, False])
-def test_they_say_so_until_what_the_rack_has_counted_meanwhile_is_shown(is_missed):
+def test_counts_stay_stale_until_what_an_unheard_rack_has_counted_is_shown(is_missed):
     cluster, counts = Scenario(), PacketCounts()
     cluster.deploy("a", "x")
     rack = cluster.wiring.processes[RACKS[0]]
@@ -142,7 +142,7 @@ def test_drops_that_wait_for_slow_routes_are_never_missing_from_counts_that_pass
     assert stale_counts_s(cluster.situation, "a") is None
 
 
-def test_nor_are_those_that_wait_for_the_probes_of_a_cut(monkeypatch):
+def test_drops_that_wait_for_the_probes_of_a_cut_are_never_missing_from_fresh_counts(monkeypatch):
     cluster = Scenario(small_clos(pods=3, spines=4))
     cluster.deploy("a", "x", racks=(0, 2, 4))
     idle(cluster, 1)
@@ -214,7 +214,7 @@ def test_a_new_leader_knows_how_stale_counts_are():
     assert 19 <= stale_counts_s(new_leader_with_a_rack_long_unheard().situation, "a") <= 25
 
 
-def test_so_it_does_of_a_rack_that_fell_silent_while_there_was_no_leader():
+def test_a_new_leader_knows_how_stale_a_rack_is_that_fell_silent_with_no_leader():
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 2))
     cluster.out_of_reach.add(RACKS[0])
@@ -253,7 +253,7 @@ def test_drops_say_that_they_are_stale_as_a_status_does():
     assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False, None: True}
 
 
-def test_so_they_do_where_no_drop_is_known_yet():
+def test_drops_say_that_they_are_stale_where_no_drop_is_known_yet():
     situation = new_leader_with_a_rack_long_unheard().situation
     rows = drops(situation, Counts({}, situation.counted), None)
     assert {(row.deployment, row.packets) for row in rows if row.stale_counts_s >= 19} == {

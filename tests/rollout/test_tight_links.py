@@ -47,7 +47,7 @@ def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_that_is_over():
     live_without_a_spare().settle()
 
 
-def test_such_a_spare_is_loaded_as_soon_as_the_other_copy_dies():
+def test_a_delayed_spare_copy_is_loaded_as_soon_as_the_other_copy_dies():
     cluster = live_without_a_spare()
     cluster.wait(10)
     cluster.wiring.kill("y")

@@ -19,7 +19,7 @@ def test_a_header_that_a_round_extracts_twice_is_at_home_in_the_first():
     assert wire.homes["option"] == wire.order[1]
 
 
-def test_so_a_frame_that_ends_before_the_second_keeps_its_values():
+def test_a_frame_that_ends_between_two_extractions_of_a_header_keeps_its_values():
     seed = 4102261
     whole, random = looping_program(Random(seed)), Random(seed)
     entries, packets = draw(whole, seed)

@@ -232,7 +232,7 @@ def test_a_segment_clears_a_header_that_it_may_read_while_it_is_absent(whole, he
     assert any(p4.SetValid(header) in state.steps for state in last.parser.states.values())
 
 
-def test_so_does_the_first_of_a_plain_split_which_alone_has_the_programs_parser():
+def test_the_first_segment_of_a_plain_split_clears_an_absent_header_that_it_may_read():
     first = p4.load_segment(
         split_plainly_at_random(reading_an_absent_header(), Random(0)).segments[0].program
     )

@@ -66,7 +66,7 @@ async def test_a_damaged_log_loses_no_commit_in_silence(tmp_path, harm):
         assert await store.get("second") == (b"precious" if harm == "none" else None)
 
 
-async def test_nor_does_one_that_is_damaged_in_a_loss_of_power(tmp_path, monkeypatch):
+async def test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit_in_silence(tmp_path, monkeypatch):
     """The mark is then as it was when it was last synced, or at best as it was one commit earlier."""
     running, crashed = tmp_path / "running", tmp_path / "crashed"
     mark, synced = running / "store.db-mark", []

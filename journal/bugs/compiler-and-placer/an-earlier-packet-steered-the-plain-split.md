@@ -8,6 +8,6 @@ program's parser reads while they are absent. [The other split](a-moved-varbit-k
 
 **Fix.** The first segment, which alone runs that parser, clears them too.
 
-**Test.** `test_so_does_the_first_of_a_plain_split…` in `tests/split/test_written_segments.py`.
+**Test.** `test_the_first_segment_of_a_plain_split_clears…` in `tests/split/test_written_segments.py`.
 
 **Cost.** Two parser steps for each such header.

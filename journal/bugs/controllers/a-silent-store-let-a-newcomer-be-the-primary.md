@@ -8,7 +8,7 @@ the controller to have left: it erased the election ids, and told the endpoint t
 
 **Fix.** A relay's probe that the store fails, or holds up for 2 s, counts as a stall for its deployment. So does one that is given up after it has waited 1 s.
 
-**Test.** `test_nor_does_one_that_comes_after_a_relay_has_given_up_a_leader_whose_store_was_silent` in `tests/p4runtime/test_leader_changes.py`.
+**Test.** `test_a_newcomer_does_not_take_the_primarys_place_after_a_silent_store` in `tests/p4runtime/test_leader_changes.py`.
 
 **Cost.** Nothing is fetched for that deployment until 2 s after such a probe, even for a primary that has no relay. A relay that the network has cut off was
 [another bug](a-cut-off-relay-lost-its-primarys-place.md).

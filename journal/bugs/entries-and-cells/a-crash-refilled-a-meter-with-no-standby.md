@@ -8,7 +8,7 @@ Tasuki adds, and so meters' buckets.
 
 **Fix.** It stores buckets too. No flow waits for them, as before, so an owner that is only silent is still replaced at once, from the store.
 
-**Test.** `test_so_do_the_buckets_of_its_meters` in `tests/cluster/test_lone_registers.py`.
+**Test.** `test_the_buckets_of_a_deployment_with_one_copy_outlast_a_crash` in `tests/cluster/test_lone_registers.py`.
 
 **Cost.** A commit a second for each deployment whose meters are in use and have one holder. A crash then gives back what was spent in
 about the last second.

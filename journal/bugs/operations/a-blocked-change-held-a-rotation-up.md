@@ -13,6 +13,6 @@ orchestrators that restart for their certificates.
 **Cost.** None.
 
 **Since.** A tester of this fix found the same behind a switch that could not be drained for its new model. Switches now go first only in an upgrade, and
-the other machines' control processes take their turns meanwhile: `test_nor_does_a_switch_that_cannot_be_drained_for_its_new_model`. An upgrade that is
+the other machines' control processes take their turns meanwhile: `test_a_switch_that_cannot_be_drained_holds_up_no_restart_of_the_control_plane`. An upgrade that is
 blocked still holds a rotation up, until it is given leave to drop or the failure is mended.
 At first that turn was not stored, and a tester saw two machines restart their orchestrators at once. It is now `has_borrowed_turn`.

@@ -10,7 +10,7 @@ backup is replaced only by a store that has been through its commit, unless it n
 old copy shares it. A backup of 0.3.0 is never replaced by a store that this
 version has led. At first serials were compared there, but a review of this fix lost 500 written rows that way: writes raise no serial.
 
-**Test.** `test_a_store_that_went_another_way…`, `test_a_store_continues_its_own_backups…` and `test_nor_does_a_new_store…` in
+**Test.** `test_a_store_that_went_another_way…`, `test_a_store_continues_its_own_backups…` and `test_a_new_store_that_has_counted_further…` in
 `tests/cluster/test_backups.py`.
 
 **Cost.** Each new leader makes one more commit, of up to 6 kB. After a restore to an earlier day, the later backup must be moved away or

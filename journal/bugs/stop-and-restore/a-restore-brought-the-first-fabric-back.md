@@ -8,6 +8,6 @@ orchestrator goes by the one that it was started with.
 
 **Fix.** It is stored on one machine too.
 
-**Test.** `test_so_it_is_with_its_fabric_for_an_orchestrator_that_was_started_with_another` in `tests/cluster/test_backups.py`.
+**Test.** `test_a_restore_gives_its_fabric_to_an_orchestrator_that_was_started_with_another` in `tests/cluster/test_backups.py`.
 
 **Cost.** None.

@@ -14,4 +14,4 @@ since, which the restore is there to bring back.
 **Cost.** None.
 
 **Since.** A tester of this fix showed that it missed the counts that were stored for a stopped or dead switch. They are booked too:
-`test_so_it_does_those_that_were_stored_for_a_switch_which_is_stopped_or_dead`.
+`test_a_restore_books_the_counts_that_were_stored_for_a_stopped_or_dead_switch`.

@@ -9,7 +9,7 @@ followed a later one, which is just what a leader would see on a store that was 
 **Fix.** If a controller is silent, the restore bids above the time of day in seconds. Leaders change less often than that, so it is above
 any epoch of this cluster. A controller that refuses the connection does not run, and remembers nothing.
 
-**Test.** `test_so_it_is_while_the_controllers_are_out_of_reach` in `tests/cluster/test_backups.py`.
+**Test.** `test_a_restore_while_the_controllers_are_out_of_reach_freezes_no_leader` in `tests/cluster/test_backups.py`.
 
 **Cost.** After such a restore the epoch has ten digits.
 

@@ -7,6 +7,6 @@ That took up to 16 s in [the cuts that were mended before](a-cut-off-leader-held
 
 **Fix.** The controllers already tell it when they follow a later epoch. If they have, and no write has landed for 3.5 s, it ends its term.
 
-**Test.** `test_one_that_has_lost_only_the_store_holds_no_request_once_another_leads` in `tests/control/test_giving_way.py`.
+**Test.** `test_a_leader_that_has_lost_only_the_store_holds_no_request_once_another_leads` in `tests/control/test_giving_way.py`.
 
 **Cost.** None. One that reaches no controller either, but does reach every orchestrator, waits as before.

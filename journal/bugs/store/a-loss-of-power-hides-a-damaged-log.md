@@ -7,6 +7,6 @@ seconds' commits were gone with no report.
 
 **Fix.** It is synced before a commit is acknowledged. The commits that a damaged log has lost are still gone, but that is reported.
 
-**Test.** `test_nor_does_one_that_is_damaged_in_a_loss_of_power` in `tests/store/test_lost_file.py`.
+**Test.** `test_a_log_that_is_damaged_in_a_loss_of_power_loses_no_commit_in_silence` in `tests/store/test_lost_file.py`.
 
 **Cost.** A second sync for each commit on SQLite.

@@ -26,7 +26,7 @@ def test_the_times_of_buckets_are_moved_to_the_clock_of_their_new_holder(take, l
 
 
 @pytest.mark.parametrize("lag_us", [HOUR_US, -HOUR_US, 0])
-def test_so_are_those_of_buckets_that_were_stored(lag_us):
+def test_the_times_of_stored_buckets_are_moved_to_the_clock_of_their_new_holder(lag_us):
     booted_us = 10**15
     here, there = (BucketCells(152, 64, lambda at=at: at) for at in (booted_us, booted_us - lag_us))
     here.apply(here.records_for([3, 40], 2 * HOUR_US << 104 | 12345))

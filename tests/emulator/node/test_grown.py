@@ -155,7 +155,7 @@ def growing_on_a(generation, *, by, **options):
     return graph
 
 
-async def test_so_is_one_that_had_to_be_buffered_once_it_had_grown(start_rig):
+async def test_a_frame_that_is_buffered_once_it_has_grown_is_answered(start_rig):
     rig = await start_rig(segments=tunnel_segment)
     await rig.flip(growing_on_a(1, by="b", deliver_to=rig.deliver_to).routes())
     rig.kill("b")

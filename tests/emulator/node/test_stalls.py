@@ -85,7 +85,7 @@ def test_a_queue_that_stalls_have_left_sheds_no_demand_while_it_is_worked_off(sh
 
 
 @pytest.mark.parametrize("shed_from_s", BY_LINKS)
-def test_nor_does_a_slight_overload_until_its_queue_is_deep(shed_from_s):
+def test_a_slight_overload_sheds_no_demand_until_its_queue_is_deep(shed_from_s):
     assert 19 < shed_from_s(queue_over_time(1.1)) < 22
 
 
@@ -96,7 +96,7 @@ def test_a_deep_queue_that_is_not_worked_off_is_shed(shed_from_s, load, stalls):
     assert shed_from_s(queue_over_time(load, stalls)) - began_s < LONG_OVERLOAD_S + 0.6
 
 
-def test_so_is_one_whose_full_socket_is_refilled_only_now_and_then():
+def test_a_deep_queue_is_shed_though_its_full_socket_is_refilled_only_now_and_then():
     queue = [(tenth / 10, 4 * MB - tenth % 30 * MB // 10, tenth * MB // 10) for tenth in range(1, 200)]
     assert shed_from_s_by_its_reader(queue) < 14
 
