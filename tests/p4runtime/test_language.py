@@ -10,6 +10,7 @@ from tasuki import p4
 from tasuki.client.changes import changes_from_live
 from tasuki.errors import InputError, TasukiError
 from tasuki.p4c import compile_p4, has_p4c
+from tasuki.rollout.intent import KEPT_VERSIONS
 from tests.support import language
 from tests.support.language import IDS, KEYS, frame, kind_row, marks_in
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set, document, number
@@ -173,6 +174,32 @@ def test_a_types_numbers_are_freed_only_once_no_entry_has_them(new_switch):
         assert controller.write((INSERT, route(b"b%d" % turn, 7))) == ["OK"]
         assert routes(controller) == [route(b"a", turn), route(b"b%d" % turn, 7)]
         assert marks(switch, kind=8).by_vrf == 0
+
+
+def test_an_undo_brings_rows_back_under_their_own_strings(new_switch):
+    switch = new_switch(**KEYS)
+    controller, client = switch.primary(), switch.rig.client
+    assert controller.write((INSERT, route(b"a", 1)), (INSERT, in_vrf(8, b"b"))) == ["OK"] * 2
+    controller.set_pipeline(p4info=language.P4INFO, p4_device_config=language.PROGRAM)
+    assert controller.write((INSERT, route(b"c", 3)), (DELETE, route(b"c", 3))) == ["OK"] * 2
+    updates = (INSERT, route(b"d", 4)), (INSERT, route(b"e", 5))
+    assert controller.write(*updates) == ["OK", "RESOURCE_EXHAUSTED"]
+
+    client.wait_until_live(switch.name, client.restore(switch.name, 1).version)
+    assert routes(controller) == [route(b"a", 1), route(b"d", 4)]
+    assert controller.read(p4r.TableEntry(table_id=IDS["vrfs"])) == [in_vrf(8, b"b")]
+    assert marks(switch, kind=8).by_vrf == 0
+
+
+def test_a_string_keeps_its_number_while_a_paused_version_has_a_row_with_it(new_switch):
+    switch = new_switch(**KEYS)
+    controller, client = switch.primary(), switch.rig.client
+    assert controller.write(*((INSERT, route(vrf, 1)) for vrf in (b"a", b"b", b"c"))) == ["OK"] * 3
+    client.pause(switch.name)
+    for _ in range(KEPT_VERSIONS + 1):
+        client.apply(switch.name, document(switch.vni, keep_entries=False, **KEYS))
+    assert controller.write((INSERT, in_vrf(8, b"d"))) == ["RESOURCE_EXHAUSTED"]
+    assert marks(switch, kind=8).by_vrf == 0
 
 
 def test_packets_and_digests_have_strings_and_the_programs_widths(new_switch):

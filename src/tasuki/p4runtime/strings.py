@@ -22,6 +22,7 @@ MOST_STRING_BYTES = 512 << 10
 """Of all a deployment's strings, each of which counts for a few more."""
 _BYTES_BESIDE_A_STRING = 8
 _MOST_NUMBER_BITS = 63
+_NO_ROOM = " Other strings have taken the room, in present entries or in those that an undo can bring back."
 
 Numbers = Mapping[str, Mapping[bytes, int]]
 """Each string's number, by the name of its type."""
@@ -125,7 +126,7 @@ class Translator:
             if number is None:
                 why = f"The {of.name} {text.decode(errors='replace')!r} has no number."
                 is_full = if_unknown is Status.RESOURCE_EXHAUSTED
-                raise UnknownStringError(if_unknown, why + " Other strings have taken the room." * is_full)
+                raise UnknownStringError(if_unknown, why + _NO_ROOM * is_full)
             setattr(place.message, place.field, to_bytes(number))
 
     def to_strings(self, message: Message) -> None:
