@@ -226,6 +226,22 @@ def test_digests_that_wait_on_a_switch_that_crashes_are_counted(own_cluster):
     assert [line[-3:] for line in lost if "digest_switch_failure" in line] == ["3.0"]
 
 
+def test_digests_on_a_switch_that_stays_dead_are_counted_at_its_death_and_only_once(own_cluster):
+    switch = own_cluster(entries=STRANGERS, **externs.KEYS)
+    findings(switch, *map(externs.frame, (5, 6, 7)))
+    eventually(lambda: status_of(switch).queued_digests == 3)
+    for host in (hosts := status_of(switch).hosts):
+        switch.rig.cluster.stop(host)
+    eventually(lambda: not status_of(switch).queued_digests)
+    assert status_of(switch).lost_digests == {"digest_switch_failure": 3}
+    for host in hosts:
+        switch.rig.cluster.start(host)
+    eventually(lambda: all(switch.rig.client.switch(host).state != "down" for host in hosts))
+    findings(switch, externs.frame(8))
+    eventually(lambda: status_of(switch).queued_digests == 1)
+    assert status_of(switch).lost_digests == {"digest_switch_failure": 3}
+
+
 def test_a_digest_that_is_turned_off_while_it_is_gathered_is_counted(new_switch):
     config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 5}
     named = {"digest_entries": [{"digest": "stranger_t", "config": config}]}

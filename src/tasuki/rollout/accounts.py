@@ -118,6 +118,15 @@ def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -
         add_to_totals(state, NO_DEPLOYMENT, counts={"unknown_vni": sum(unclaimed.values())})
 
 
+def book_dead_queues(situation: Situation) -> None:
+    """Count what waited for controllers on the nodes that have died. Those nodes may never restart."""
+    state = situation.state
+    for node in sorted(situation.observed.dead):
+        if (tally := state.tallies.get(node)) and (tally.queued_packet_ins or tally.queued_digests):
+            _count_lost_queues(state, tally)
+            state.tallies[node] = replace(tally, queued_packet_ins={}, queued_digests={})
+
+
 def _count_lost_queues(state: State, tally: Tally) -> None:
     """Count what waited for controllers on a node that is gone, as of its last report."""
     for reason, queued in ((UNREAD, tally.queued_packet_ins), (DIGEST_SWITCH_FAILURE, tally.queued_digests)):

@@ -116,6 +116,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
         )
     accounts.date_silences(situation, before)
     counters.book_deaths(situation)
+    accounts.book_dead_queues(situation)
     losses.date_reports(situation, before, reporters)
     situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:
