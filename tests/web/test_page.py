@@ -9,7 +9,9 @@ from playwright.sync_api import expect
 from tasuki import api
 from tasuki.fabric import dump_fabric
 from tasuki.workload import clos
+from tests.support import externs
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body
+from tests.support.p4runtime import document
 from tests.support.programs import samples
 from tests.support.programs.lab import Shape, route
 from tests.support.waiting import eventually
@@ -125,6 +127,25 @@ def test_drops_are_counted_by_reason(page, visit, rig):
     rig.send(vni, samples.frame(b=1), 3)
     expect(fact(page, "Dropped by programs")).to_have_text("3")
     expect(page.get_by_role("row").filter(has_text="app")).to_contain_text("100%")
+
+
+def test_lost_digests_are_shown_among_the_drops_and_with_their_program(page, visit, rig):
+    wanted = {"digest_entries": [{"digest": "stranger_t"}]}
+    rig.client.apply("app", document(vni := rig.vni(), entries=wanted, **externs.KEYS))
+    hosts = rig.client.wait_until_live("app", 1).hosts
+    for address in (5, 6, 7):
+        rig.send(vni, externs.frame(address))
+    eventually(lambda: rig.client.deployment("app").queued_digests == 3)
+    visit(view="drops")
+    expect(fact(page, "Delivered")).to_have_text("3")
+    expect(fact(page, "Lost digests")).to_have_count(0)
+    for host in hosts:
+        rig.cluster.stop(host)
+        rig.cluster.start(host)
+    expect(fact(page, "Lost digests")).to_have_text("3")
+    open_tab(page, "Programs")
+    expect(fact(page, "Lost digests")).to_have_text("3")
+    eventually(lambda: all(each.state != "down" for each in rig.client.switches()))
 
 
 def test_a_blocked_drain_says_why(page, visit, rig):

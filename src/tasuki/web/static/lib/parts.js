@@ -2,7 +2,7 @@
 
 import { addressOf } from "./address.js";
 import { h } from "./dom.js";
-import { clock, count, number, words } from "./format.js";
+import { clock, count, number, sum, words } from "./format.js";
 
 const MOST_NAMES_SHOWN = 12;
 
@@ -171,11 +171,16 @@ export const noDeployments = () =>
     ", and it will appear here.",
   );
 
-/** Rows for `facts`: the age of the oldest of these deployments' counts, and any gaps in them. */
+/** Rows for `facts`: the digests that these deployments lost, the age of their oldest counts, and any gaps. */
 export function factsOfCounts(deployments) {
   const ageS = Math.max(0, ...deployments.map((each) => each.counts_age_s ?? Infinity));
   const isStale = deployments.some((each) => each.stale_counts_s);
   const age = ["Age of counts", ageS < Infinity ? `${Math.ceil(ageS)} s` : "unknown", isStale && "bad"];
   const hasGaps = deployments.some((each) => each.count_gaps);
-  return hasGaps ? [age, ["Lost in a restore", "unknown", "bad"]] : [age];
+  const lostDigests = sum(deployments.flatMap((each) => Object.values(each.lost_digests)));
+  return [
+    lostDigests > 0 && ["Lost digests", number(lostDigests), "bad"],
+    age,
+    hasGaps && ["Lost in a restore", "unknown", "bad"],
+  ].filter(Boolean);
 }
