@@ -125,6 +125,19 @@ def test_what_an_edit_loses_is_named_before_and_after_and_the_rest_is_cast(tenan
     assert tenant.register.cells == {0: 0xFF}
 
 
+def test_a_counters_lost_cells_come_back_with_their_counts_as_the_warning_says(tenant):
+    tenant.deploy(16, 8)
+    assert [tenant.count(7) for _ in range(2)] == [1, 2]
+    warnings = {each.subjects: each.message for each in tenant.deploy(16, 4).warnings}
+    assert "is kept" in warnings["seen",]
+    assert "is kept" not in warnings["counts",]
+    tenant.deploy(16, 8)
+    assert tenant.count(7) == 1
+    assert [(cell.index, cell.packets) for cell in tenant.rig.client.counters("app").arrays["seen"]] == [
+        (7, 3)
+    ]
+
+
 def test_a_signed_register_is_extended_with_its_sign(tenant):
     tenant.deploy(8, 4, {0: -5, 1: 5}, signed=True)
     tenant.count(0)

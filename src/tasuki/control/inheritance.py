@@ -20,6 +20,7 @@ from tasuki.rollout import Build, CompileJob
 from tasuki.split import RegisterShape
 
 MOST_UNUSED_REGISTERS, MOST_UNUSED_REGISTER_BYTES = 1024, 64 << 20
+_COUNTS_STAY = " What they have counted is kept, and a cell that comes back goes on from there."
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,12 +134,12 @@ def _losses(
 
     new_sizes = _sizes(registers.values(), counter_sizes)
     for (kind, name), size in sorted(sizes.items()):
+        kept = _COUNTS_STAY if kind == "Counter" else ""
         if (new_size := new_sizes.get((kind, name))) is None:
-            yield Reason(
-                "array_removed", f"{kind} {name} is gone, with its {size:,} cells.", subjects=(name,)
-            )
+            message = f"{kind} {name} is gone, with its {size:,} cells.{kept}"
+            yield Reason("array_removed", message, subjects=(name,))
         elif new_size < size:
-            message = f"{kind} {name} shrinks from {size:,} cells to {new_size:,}, and loses the rest."
+            message = f"{kind} {name} shrinks from {size:,} cells to {new_size:,}, and loses the rest.{kept}"
             yield Reason("cells_lost", message, size, new_size, subjects=(name,))
         if kind == "Register" and new_size and (bits := registers[name].width_bits) < widths_bits[name]:
             message = (
@@ -152,7 +153,10 @@ def _rekeyed_counters(job: CompileJob, counted_keys: Mapping[str, str]) -> Itera
     for build in _sources(job)[:1]:
         for name, keys in sorted(counted_keys.items()):
             if build.counted_keys.get(name, keys) != keys:
-                message = f"The table of counter {name} has other keys, so its rows count from 0 again."
+                message = (
+                    f"The table of counter {name} has other keys, so its rows count from 0 again, "
+                    "or from what they had counted when it last had these keys."
+                )
                 yield Reason("cells_lost", message, subjects=(name,))
 
 
