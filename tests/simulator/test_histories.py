@@ -2,17 +2,11 @@
 
 import pytest
 
-from tests.simulator.promises import BrokenPromiseError
 from tests.simulator.registers import RegisterWorld
 
 SEEDS_PER_TEST = 25
 
 
-@pytest.mark.xfail(
-    reason="Two holders decide alone who runs, and timers keep the order.",
-    raises=BrokenPromiseError,
-    strict=False,
-)
 @pytest.mark.parametrize("first", range(0, 500, SEEDS_PER_TEST))
 def test_no_failure_forks_a_register_undoes_a_write_or_reorders_a_flow(first):
     for seed in range(first, first + SEEDS_PER_TEST):
