@@ -10,7 +10,7 @@ from tasuki.forwarding.entries import Purpose
 from tasuki.forwarding.machine import Batch
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tests.forwarding.test_machine import Scene
-from tests.forwarding.test_order import ticks
+from tests.forwarding.test_order import through, ticks
 from tests.support.graphs import COUNT, VNI, Graph
 from tests.support.network import frame
 
@@ -138,6 +138,38 @@ def test_resumed_packets_that_come_in_the_wrong_order_are_run_in_the_right_one()
 
 def test_an_owner_does_not_wait_for_ever_for_resumed_packets():
     assert resume_while_c_stalls(PATIENCE_TICKS + 2) == (3, [2, 3, 4], 2)
+
+
+def test_resumed_packets_keep_their_place_in_a_second_pass_after_the_wait_for_the_first_has_ended():
+    """The link from d is slow. It has the end of one `Resume`, and the resumed packet's way round."""
+    scene = Scene(through("c", 1).routes())
+    scene.cut("c", "b")
+    scene.send("west", VNI, frame(0, 0))
+    scene.run()
+    graph = Graph(2, registers=(COUNT,))
+    deliver = graph.add("east", Deliver(2))
+    for source, way_round, is_resumed in (("c", "d", True), ("west", "a", False)):
+        second = graph.add("b", Run(0, 1, earlier_passes=1, is_resumed=is_resumed), {2: (deliver,)})
+        first = graph.add(
+            "b", Run(0, 1, is_resumed=is_resumed), {2: (graph.add(way_round, Forward(), {0: (second,)}),)}
+        )
+        if is_resumed:
+            graph.add(source, WITH_PACKETS, {0: (first,)})
+            graph.add("d", EMPTY, {0: (first,)})
+        else:
+            graph.add(source, Ingress(1, (1.0,)), {0: (graph.add("c", Forward(), {0: (first,)}),)})
+    scene.prepare(graph.routes())
+    for name in ("west", "c", "a", "b", "east"):
+        scene.commit(name, "tenant", (1, 2))
+    while links := [link for link in scene.busy_links() if link != ("d", "b")]:
+        scene.step(*links[0])
+    scene.send("west", VNI, frame(0, 1))
+    for _ in range(PATIENCE_TICKS + 5):
+        scene.tick("b")
+        while links := [link for link in scene.busy_links() if link != ("d", "b")]:
+            scene.step(*links[0])
+    scene.run()
+    assert scene.counts("tenant") == {"entered": 2, "delivered": 2}
 
 
 def test_an_owner_with_many_resumes_does_not_compare_them_all_each_time_that_one_closes():

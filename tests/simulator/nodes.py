@@ -81,7 +81,7 @@ class Process:
         self.sessions: dict[str, Session] = {}
         self.silent_since_s: dict[str, float] = {}
         self.datagrams: list[bytes] = []
-        self.paused = False
+        self.paused = self.was_paused = False
         self.stirred = True
         self.pipeline = Pipeline()
         self.arbiter = Arbiter(device_id=1)
@@ -200,7 +200,9 @@ class Wiring:
     def turn(self, now_s: float, *, tick: bool) -> None:
         for process in self.rng.sample(list(self.processes.values()), len(self.processes)):
             if not self._runs(process):
+                process.was_paused = True
                 continue
+            self._fence_itself(process)
             if process.loading and now_s >= process.loading:
                 process.loading, process.stirred = None, True
             if tick and process.machine.needs_tick:
@@ -234,6 +236,13 @@ class Wiring:
         return not (peer and peer.paused) and not (
             self.cut and frozenset((process.name, neighbour)) in self.cut
         )
+
+    def _fence_itself(self, process: Process) -> None:
+        """As the datapath does when it wakes from a pause, if some neighbour has fenced it meanwhile."""
+        was_paused, process.was_paused = process.was_paused, False
+        has_fenced = (each.ended_by and name in self.processes for name, each in process.sessions.items())
+        for neighbour in list(process.sessions) if was_paused and any(has_fenced) else ():
+            self._end(process, neighbour)
 
     def _receive(self, process: Process) -> None:
         while process.datagrams:

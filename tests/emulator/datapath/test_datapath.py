@@ -192,6 +192,24 @@ def test_a_node_that_wakes_to_find_itself_fenced_by_one_neighbour_answers_no_oth
     assert bench.frames_on(IN) == ([] if was_fenced else [(frames.ALIVE, b"")])
 
 
+@pytest.mark.parametrize("has_lain_unread", [True, False])
+def test_a_node_with_no_timer_tells_being_fenced_from_a_neighbour_that_leaves(new_bench, has_lain_unread):
+    bench = new_bench(fence_s=0.4)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as far,
+    ):
+        near = bench.sockets.enter_context(server.accept()[0])
+        near.setblocking(False)
+        bench.datapath.set_session(OUT, near.fileno())
+        time.sleep(0.3 * (not has_lain_unread))
+        far.sendall(frame(frames.PROBE))
+        time.sleep(0.3 * has_lain_unread)
+    bench.datapath.poll()
+    ended = {link for kind, link, _ in bench.upcalls() if kind == Upcall.ENDED}
+    assert ended == ({IN, OUT, BACKUP, LAST_BACKUP} if has_lain_unread else {OUT})
+
+
 def counts_of(loop):
     counts = Counter()
     for tag, event, count in loop.take_counts():

@@ -13,6 +13,8 @@ import fcntl
 import math
 import os
 import select
+import socket
+import struct
 import termios
 from collections.abc import Mapping
 from dataclasses import replace
@@ -44,6 +46,8 @@ _READ_BYTES = 256 << 10
 # More than this is not left in an outlet, but goes to an outbox, where it can be shed.
 _MOST_WAITING_BYTES = 4 << 20
 _ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+
+_LAST_DATA_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` in a `tcp_info`.
 
 
 class Link:
@@ -105,12 +109,12 @@ class Link:
             self._probed_at = self._shared.now
             self._write_frame(frames.PROBE, b"")
 
-    @property
-    def has_fenced_us(self) -> bool:
+    def has_fenced_us(self, unread_for_s: float) -> bool:
         """Whether the neighbour has ended the session after something that this node has yet to read."""
         if self._socket < 0 or not self._has_ended():
             return False
-        return any(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)))
+        has_unread = any(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)))
+        return has_unread and _since_last_data_s(self._socket) >= unread_for_s
 
     def probe_if_idle(self) -> None:
         if self.watched and self._quiet() > WATCH / 2:
@@ -311,6 +315,14 @@ class Link:
             return False
         onward.credit.level -= len(body)
         return onward._write_frame(frames.WRITES, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])
+
+
+def _since_last_data_s(descriptor: int) -> float:
+    """Returns how long ago a TCP socket last received data, and 0 for any other socket."""
+    with socket.socket(fileno=os.dup(descriptor)) as copy, contextlib.suppress(OSError):
+        info = copy.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
+        return int(_LAST_DATA_MS.unpack(info)[0]) / 1000
+    return 0
 
 
 def _mean_size(mean_bytes: float, records: bytes | bytearray) -> float:

@@ -29,6 +29,7 @@ class PythonDatapath:
         self._intakes: dict[int, Intake] = {}
         self._policers: dict[int, Policer] = {}
         self._deliveries: dict[int, tuple[tuple[int, ...], int]] = {}
+        self._woke_at = 0.0
         self._watch_at = math.inf
         self._wake_on = 0
         self._stopping = False
@@ -54,8 +55,7 @@ class PythonDatapath:
     def lock(self) -> None:
         with self._gate:
             self._lock.acquire()
-        self._shared.read_clock()
-        self._fence_itself()
+        self._wake()
 
     def unlock(self, wake_on: int, /) -> None:
         self._wake_on = wake_on
@@ -98,8 +98,7 @@ class PythonDatapath:
 
     def poll(self) -> None:
         shared = self._shared
-        shared.read_clock()
-        self._fence_itself()
+        self._wake()
         if not shared.loop.is_behind:
             shared.loop.excess_s = 0
         shared.loop.begin_turn()
@@ -116,14 +115,21 @@ class PythonDatapath:
     def is_behind(self) -> bool:
         return self._shared.loop.is_behind
 
-    def _fence_itself(self) -> None:
-        """Ends every session if this node has stood still, and some neighbour has fenced it meanwhile.
+    def _wake(self) -> None:
+        """Reads the clock. Ends every session if this node has stood still, and a neighbour has fenced it.
 
         The others may have begun to probe it later, for packets that the first sent round it. An answer would
         bring those packets to a node that is being left out of the routes. This way they take their backups.
         """
-        has_stood_still = self._shared.now > self._watch_at + WATCH * self._shared.fence_s
-        if has_stood_still and any(link.has_fenced_us for link in self._links.values()):
+        shared = self._shared
+        before, long_s = self._woke_at, WATCH * shared.fence_s
+        shared.read_clock()
+        self._woke_at = shared.now
+        # With no timer set, only what has long lain unread tells a pause from idleness.
+        unread_for_s = 0 if shared.now > self._watch_at + long_s else long_s
+        if shared.now - before > long_s and any(
+            each.has_fenced_us(unread_for_s) for each in self._links.values()
+        ):
             for link in self._links.values():
                 link.end_session()
 

@@ -14,8 +14,10 @@ its patience. It decides only how many packets are lost or reach their port late
 ones from registers.
 """
 
+from typing import cast
+
 from tasuki.forwarding.entries import Deliver, Run
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 
 PATIENCE_TICKS = 40
 """Twice what a silent neighbour gets before it is fenced."""
@@ -122,7 +124,20 @@ class Waits:
     def _delays_packets(self, vertex: Vertex) -> bool:
         if vertex in self._deliveries:
             return vertex.holding
-        return bool(vertex.held) or any(other.held for other in self.behind(vertex))
+        # A resumed `Run` keeps its patience while it lacks its cells, or an earlier step still waits.
+        earlier = (
+            other
+            for other in self._resumed
+            if other.generation is vertex.generation and _step(other) < _step(vertex)
+        )
+        if vertex.duty is not Duty.RUN or any(other.held or self._is_gathering(other) for other in earlier):
+            return False
+        return any(other.held for other in self.behind(vertex))
+
+
+def _step(run: Vertex) -> tuple[int, int]:
+    action = cast(Run, run.entry.action)
+    return action.earlier_passes, action.segment
 
 
 def _groups_on_refusing_backups(vertex: Vertex) -> list[int]:

@@ -85,8 +85,7 @@ static void empty_outlets(Datapath *self) {
 }
 
 static void serve_round(Datapath *self, struct epoll_event *events, int count) {
-    read_clock(self);
-    fence_itself(self);
+    wake(self);
     if (!self->loop->is_behind)
         self->loop->excess_s = 0;
     loop_begin_turn(self->loop);
@@ -220,8 +219,7 @@ static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
     take_lock(self);
     Py_END_ALLOW_THREADS
     self->loop->in_thread = self->rang = false;
-    read_clock(self);
-    fence_itself(self);
+    wake(self);
     if (self->now - self->busy_at > IDLE_S) {
         loop_shrink(self->loop);
         release(&self->spare);

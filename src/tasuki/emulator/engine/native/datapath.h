@@ -75,7 +75,7 @@ typedef struct {
     int epoll, timer, doorbell;
     bool running, stopping, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
-    double fence_s, now, busy_at, timer_at, watch_at, silence_at, overloaded_at;
+    double fence_s, now, busy_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries; /* arrays of those structures */
@@ -104,7 +104,7 @@ void open_session(Datapath *, Link *, int socket);
 void close_session(Datapath *, Link *);
 void serve_link(Datapath *, Link *, u32 events);
 void resume_links(Datapath *);
-void fence_itself(Datapath *);
+void wake(Datapath *);
 void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);
 bool write_link(Datapath *, Link *, Frame head, Frame body);

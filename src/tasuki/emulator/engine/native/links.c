@@ -1,5 +1,7 @@
 /* Sessions with neighbours. The twin of tasuki.emulator.datapath.links. */
 #include "datapath.h"
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -331,18 +333,25 @@ void resume_links(Datapath *self) {
     }
 }
 
-static bool has_fenced_us(Link *link) {
+static bool has_fenced_us(Link *link, double unread_for_s) {
     int unread_bytes = 0;
-    return link->socket >= 0 && has_ended(link) && !ioctl(link->socket, FIONREAD, &unread_bytes) && unread_bytes;
+    if (link->socket < 0 || !has_ended(link) || ioctl(link->socket, FIONREAD, &unread_bytes) || !unread_bytes)
+        return false;
+    struct tcp_info info = {0};
+    getsockopt(link->socket, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info});
+    return info.tcpi_last_data_recv >= unread_for_s * 1000;
 }
 
-/* See `_fence_itself` of the twin. */
-void fence_itself(Datapath *self) {
-    if (self->now <= self->watch_at + WATCH * self->fence_s)
+/* See `_wake` of the twin. */
+void wake(Datapath *self) {
+    double before = self->woke_at, long_s = WATCH * self->fence_s;
+    read_clock(self);
+    self->woke_at = self->now;
+    if (self->now - before <= long_s)
         return;
     bool was_fenced = false;
     FOR_EACH(Link, link, self->links)
-        was_fenced |= has_fenced_us(link);
+        was_fenced |= has_fenced_us(link, self->now > self->watch_at + long_s ? 0 : long_s);
     FOR_EACH(Link, link, self->links)
         if (was_fenced && link->socket >= 0)
             end_session(self, link);
