@@ -13,3 +13,5 @@ were dropped as `over_demand`, in 2 of 5 upgrades, and in 3 of a developer's 4.
 
 **Open.** In 4 of the tester's 5 upgrades, packets of that flow also arrived out of order after the racks' restart, though in order at the register. The
 developer's eight runs did not show it, and it is untraced. New routes may have passed the old ones' queue.
+
+**Since.** A port gave up on old routes after 2 s, which a deep queue outlasts. That limit is gone: see [marks](../../decisions/marks.md). The upgrade itself was not run again with a queue.
