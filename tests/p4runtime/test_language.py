@@ -202,6 +202,22 @@ def test_a_string_keeps_its_number_while_a_paused_version_has_a_row_with_it(new_
     assert marks(switch, kind=8).by_vrf == 0
 
 
+@needs_p4c
+def test_a_string_gets_a_new_number_if_its_type_has_become_too_narrow_for_the_old(new_switch, tmp_path):
+    wider = tmp_path / "wider.p4"
+    wider.write_text(language.SOURCE.read_text().replace("type bit<2> vrf_t", "type bit<8> vrf_t"))
+    switch = new_switch(program=compile_p4(wider), p4info=language.P4INFO_TEXT)
+    controller, client = switch.primary(), switch.rig.client
+    assert controller.write((INSERT, route(b"red", 1))) == ["OK"]
+    controller.set_pipeline(p4info=language.P4INFO, p4_device_config=language.PROGRAM)
+    assert controller.write((INSERT, route(b"red", 2)), (INSERT, in_vrf(8, b"red"))) == ["OK"] * 2
+    assert marks(switch, kind=8).by_vrf == 2
+
+    client.wait_until_live(switch.name, client.restore(switch.name, 1).version)
+    assert controller.write((INSERT, route(b"blue", 3))) == ["OK"]
+    assert routes(controller) == [route(b"255", 1), route(b"blue", 3), route(b"red", 2)]
+
+
 def test_packets_and_digests_have_strings_and_the_programs_widths(new_switch):
     switch = new_switch(**KEYS)
     controller = switch.primary()

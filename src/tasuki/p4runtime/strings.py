@@ -153,12 +153,18 @@ def with_numbers_for(
     """Give numbers to those `wanted` strings that have none, as far as there is room. Say if all have one.
 
     If it is known which numbers of each type are `in_use`, the other strings are forgotten first.
+    A string gets a new number if its type has become too narrow for the old. No other string takes the old
+    number, which an undo may bring back.
     """
     wanted = [(of, text) for of, text in dict.fromkeys(wanted) if 0 < len(text) <= LONGEST_STRING_BYTES]
     new = {name: dict(each) for name, each in numbers.items()}
+    for of, text in wanted:
+        if (too_wide := new.get(of.name, {}).get(text, 0)) >> of.bits:
+            del new[of.name][text]
+            new[of.name].setdefault(_spelled(too_wide), too_wide)
     if in_use is not None:
         named = {(of.name, text) for of, text in wanted}
-        for name, each in numbers.items():
+        for name, each in new.items():
             new[name] = {t: n for t, n in each.items() if n in in_use.get(name, ()) or (name, t) in named}
     taken = {name: set(each.values()) for name, each in new.items()}
     size_bytes = sum(len(text) + _BYTES_BESIDE_A_STRING for each in new.values() for text in each)
