@@ -190,6 +190,17 @@ def test_the_answer_warns_that_rows_with_another_key_count_from_0(switch):
     assert not submit(switch, program=program, p4info=None, cookie=1).warnings
 
 
+def test_the_answer_warns_of_counts_if_keys_of_one_width_change_places(new_switch):
+    def with_keys(*names: str) -> dict:
+        program = json.loads(PROGRAM)
+        (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
+        hosts["key"] = [hosts["key"][0] | {"name": name} for name in names]
+        return {"program": program, "p4info": None}
+
+    switch = new_switch(**with_keys("one", "other"))
+    assert [each.code for each in submit(switch, **with_keys("other", "one")).warnings] == ["cells_lost"]
+
+
 def test_the_commands_count_rows(new_switch, tmp_path):
     def said(*arguments) -> str:
         return " ".join(tasuki(*arguments, "--state", switch.rig.cluster.state.path).stdout.split())

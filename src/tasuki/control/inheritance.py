@@ -14,7 +14,7 @@ from tasuki.digests import digest
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import cast_presets, presets_of
-from tasuki.p4 import BUCKETS_PREFIX, Program, is_added, presets_in_bank
+from tasuki.p4 import BUCKETS_PREFIX, Program, Table, is_added, presets_in_bank
 from tasuki.p4.access import signed_registers
 from tasuki.rollout import Build, CompileJob
 from tasuki.split import RegisterShape
@@ -73,7 +73,7 @@ def inherit_arrays(
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
     counted_keys = {
-        table.direct_counter: " ".join(f"{key.kind}<{program.bits(key.field)}>" for key in table.keys)
+        table.direct_counter: _describe_keys(table, program)
         for table in program.tables().values()
         if table.direct_counter
     }
@@ -148,6 +148,12 @@ def _losses(
             yield Reason("bits_lost", message, widths_bits[name], bits, subjects=(name,))
 
 
+def _describe_keys(table: Table, program: Program) -> str:
+    """Say each key's kind, width and rank by name. Keys that change places give a row a new id."""
+    ranks = {name: rank for rank, name in enumerate(sorted(key.name for key in table.keys))}
+    return " ".join(f"{ranks[key.name]}:{key.kind}<{program.bits(key.field)}>" for key in table.keys)
+
+
 def _rekeyed_counters(job: CompileJob, counted_keys: Mapping[str, str]) -> Iterator[Reason]:
     """A row's count is named by its key, and so does not follow the row to a table with other keys."""
     for build in _sources(job)[:1]:
@@ -155,7 +161,7 @@ def _rekeyed_counters(job: CompileJob, counted_keys: Mapping[str, str]) -> Itera
             if build.counted_keys.get(name, keys) != keys:
                 message = (
                     f"The table of counter {name} has other keys, so its rows count from 0 again, "
-                    "or from what they had counted when it last had these keys."
+                    "or from what an earlier row with the same match, key by key, had counted."
                 )
                 yield Reason("cells_lost", message, subjects=(name,))
 

@@ -144,7 +144,7 @@ class Build:
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """Of its counters that have an index."""
     counted_keys: Mapping[str, str] = field(default_factory=dict)
-    """For each direct counter, the kinds and widths of its table's keys."""
+    """For each direct counter, the order, kinds and widths of its table's keys."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
     was_misread: bool = False
