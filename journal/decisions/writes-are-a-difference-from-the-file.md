@@ -49,6 +49,10 @@ A removed parameter gets an edit refused, though the rows could follow. Its valu
 any run. A file's const entries followed into a table that was no longer const. And the order of equal rows depended on whether an edit took the short cut for unchanged tables.
 Its first runs differed from the cluster in one thing, where the model was wrong: a session that a controller writes keeps its message, and so never equals a file's.
 
+After that it found nothing in 48,000 steps: 48 fresh seeds of 1,000 steps each, with drains and deaths of the leader, at c9e13037. It makes about four steps a second on a core.
+
+On one core that the whole cluster shared, 460,000 rows followed a wider key and an added parameter in 41 s, and a write waited 23 s for that. An edit that left their tables alone took 1.4 s.
+
 ## Left as it is
 
 A row's direct counter and buckets are named by its key, so both start again when the key changes.

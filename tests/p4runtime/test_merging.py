@@ -33,6 +33,14 @@ def with_a_parameter(action_name: str) -> dict:
     return {"program": program, "p4info": None}
 
 
+def with_a_ternary_key_for_hosts(document: bytes) -> dict:
+    program = json.loads(document)
+    (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
+    hosts["key"].append({"match_type": "ternary", "name": "kind", "target": ["frame", "kind"], "mask": None})
+    hosts["match_type"] = "ternary"
+    return {"program": program, "p4info": None}
+
+
 def write_a_group(controller) -> list:
     member = p4r.ActionProfileMember(action_profile_id=IDS["selector"], member_id=7, action=action("add", 5))
     members = [{"member_id": 7, "weight": 2}]
@@ -171,23 +179,40 @@ def test_a_rows_rates_follow_an_added_key(new_switch):
     switch = new_switch(entries={"table_entries": [host(1, meter_config=bursts(1, 1))]}, **externs.KEYS)
     write(switch, insert=[host(2, meter_config=bursts(1, 1)), host(3, meter_config=bursts(1, 1))])
     assert row_colours(switch, 2, 2) == [GREEN, RED]
-    program = json.loads(externs.PROGRAM)
-    (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
-    hosts["key"].append({"match_type": "ternary", "name": "kind", "target": ["frame", "kind"], "mask": None})
-    hosts["match_type"] = "ternary"
-    switch.deploy(**externs.KEYS | {"program": program, "p4info": None})
+    switch.deploy(**externs.KEYS | with_a_ternary_key_for_hosts(externs.PROGRAM))
     assert (row_colours(switch, 2, 2)[-1], row_colours(switch, 3, 2)) == (RED, [GREEN, RED])
+
+
+def test_rates_that_are_written_during_a_pause_reach_the_version_that_lacks_a_key(new_switch):
+    switch = new_switch(entries={"table_entries": [host(1, meter_config=bursts(1, 1))]}, **externs.KEYS)
+    write(switch, insert=[host(2, meter_config=bursts(0, 0))])
+    switch.rig.client.pause(switch.name)
+    submit(switch, **externs.KEYS | with_a_ternary_key_for_hosts(externs.PROGRAM))
+    write(switch, modify=[host(2, priority=49)], insert=[host(3, priority=49, meter_config=bursts(0, 0))])
+    assert row_colours(switch, 2, 1) + row_colours(switch, 3, 1) == [GREEN, RED]
+    with pytest.raises(api.RefusedError, match="still serves"):
+        write(switch, insert=[host(4, priority=7)])
+
+
+def test_a_member_that_is_written_during_a_pause_reaches_the_version_that_lacks_a_parameter(switch):
+    controller = switch.primary()
+    write_a_group(controller)
+    switch.rig.client.pause(switch.name)
+    submit(switch, **with_a_parameter("ingress.add"), added_params={"ingress.add": {"spare": 9}})
+    p4info = controller.get_pipeline().p4info
+    (profile,) = (each for each in p4info.action_profiles if each.preamble.name == "ingress.selector")
+    (member,) = controller.read(p4r.ActionProfileMember(action_profile_id=profile.preamble.id))
+    member.action.params[0].value = b"\6"
+    assert controller.write((MODIFY, member)) == ["OK"]
+    assert switch.mark_of(frame(1)) == 36
 
 
 def test_the_answer_warns_that_rows_with_another_key_count_from_0(switch):
     assert switch.primary().write((INSERT, TO_HOST)) == ["OK"]
-    program = json.loads(PROGRAM)
-    (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
-    hosts["key"].append({"match_type": "ternary", "name": "kind", "target": ["frame", "kind"], "mask": None})
-    hosts["match_type"] = "ternary"
-    (warning,) = submit(switch, program=program, p4info=None).warnings
+    keys = with_a_ternary_key_for_hosts(PROGRAM)
+    (warning,) = submit(switch, **keys).warnings
     assert "count from 0" in warning.message
-    assert not submit(switch, program=program, p4info=None, cookie=1).warnings
+    assert not submit(switch, **keys, cookie=1).warnings
 
 
 def test_the_answer_warns_of_counts_if_keys_of_one_width_change_places(new_switch):
