@@ -5,7 +5,7 @@ from itertools import product
 
 import pytest
 
-from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Purpose, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purpose, Run
 from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
 from tasuki.forwarding.messages import Writes
 from tasuki.forwarding.packets import EXCESS, record
@@ -715,3 +715,28 @@ def test_a_generation_that_is_removed_just_as_its_routes_break_is_left_alone():
     scene.nodes["b"].end_session("d")
     scene.remove("b", 1)
     assert not scene.nodes["b"].progress()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_packets_that_never_left_for_the_standby_run_at_their_own_entry_once_the_owner_runs_again(seed):
+    """They bore the next hop's tag, and that number names another entry on the owner."""
+    graph = Graph(1, registers=(COUNT,))
+    deliver = graph.add("east", Deliver(2))
+    spare = graph.add("d", Run(0, 1, standby=True), {2: (graph.add("b", Forward(), {0: (deliver,)}),)})
+    run = graph.add("b", Run(0, 1), {2: (deliver,), TO_STANDBY: (graph.add("a", Forward(), {0: (spare,)}),)})
+    ways = [(graph.add("c", Forward(), {0: hops}),) for hops in ((run,), (spare, run))]
+    graph.add("west", Ingress(1, (0.5, 0.5)), dict(enumerate(ways)))
+    graph.stream(["b", "d"], Purpose.WRITES)
+    graph.stream(["b", "c", "d"], Purpose.WITNESS, arbiter="c")
+    scene = Scene(graph.routes(), seed)
+    for number in range(40):  # The standby gets some flows, so the owner yields to it.
+        scene.paused = {"a"} if number >= 20 else set()
+        scene.send("west", VNI, frame(number % 20 * 7919, number))
+        scene.run(scene.rng)
+    assert 20 < len(scene.delivered) < 40
+    scene.sever("a", "b")
+    scene.kill("d")
+    scene.run(scene.rng)
+    assert len(scene.delivered) == 40
+    assert all(len(packet.steps) == 1 for _, packet in scene.delivered)
+    assert scene.counts_are_exact()

@@ -15,7 +15,15 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
-from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, RELEASED, Loop, split_origins
+from tasuki.forwarding.packets import (
+    ORIGIN_BYTES,
+    PIECE_BYTES,
+    RECORD_HEADER,
+    RELEASED,
+    Exit,
+    Loop,
+    split_origins,
+)
 
 NO_DEPLOYMENT = ""
 # About what Python needs to keep an item, besides its contents.
@@ -47,8 +55,12 @@ class Batch(NamedTuple):
     def pieces(self, loop: Loop, most_bytes: int = PIECE_BYTES) -> list["Batch"]:
         return [Batch(*piece) for piece in loop.divide(*self, most_bytes)]
 
+    def addressed_to(self, tag: int, loop: Loop) -> "Batch":
+        """Returns the packets for an entry of this node. Buffered ones may bear the tag of a next hop."""
+        return Batch(*loop.readdress(*self, tag, 0, Exit(RELEASED, tag)))
+
     def put_back(self, loop: Loop) -> None:
-        """Gives the packets to the loop again, with all that their origins say of them."""
+        """Gives the packets to the entries that their tags name, with all that their origins say of them."""
         loop.process(RELEASED, loop.with_markers(RELEASED, *self))
 
 

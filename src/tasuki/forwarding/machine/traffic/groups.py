@@ -9,7 +9,7 @@ from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.notices import Outgrown
-from tasuki.forwarding.machine.traffic.rules import OWN_OUTLETS, Rules
+from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.packets import Exit, Loop
 
 
@@ -70,8 +70,7 @@ class Groups:
             self._books.move(end.vertex, vertex, batch.packets)
             if vertex.next_hop(0):  # Only so that senders are told. The loop drops what does not fit.
                 self._fitting(batch, NoRoute(vertex, 0), self._rules.exit(vertex, 0))
-            readdressed = self._loop.readdress(*batch, vertex.tag, 0, Exit(OWN_OUTLETS, vertex.tag))
-            Batch(*readdressed).put_back(self._loop)
+            batch.addressed_to(vertex.tag, self._loop).put_back(self._loop)
         self._sort_output()
 
     def _send_on(self, place: NoRoute, pieces: list[Batch]) -> None:

@@ -71,7 +71,7 @@ class Holds:
         self._rules.open(vertex)
         for place in (NoRoute(vertex, TO_STANDBY), NoRoute(vertex, UNRUN)):
             while place in self._buffer:
-                self.put(vertex, self._buffer.take(place))
+                self.put(vertex, self._buffer.take(place).addressed_to(vertex.tag, self._loop))
         for batch in later:
             self.put(vertex, batch)
 
