@@ -226,6 +226,19 @@ def test_the_answer_warns_of_counts_if_keys_of_one_width_change_places(new_switc
     assert [each.code for each in submit(switch, **with_keys("other", "one")).warnings] == ["cells_lost"]
 
 
+def test_a_file_that_replaces_is_sent_again_once_an_undo_has_brought_rows_back(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    client, replacing = switch.rig.client, document(switch.vni, **PLAIN.keys(keep_entries=False))
+    version = client.apply(switch.name, replacing).version
+    assert client.version_that_is(switch.name, replacing).number == version
+    write(switch, insert=[route(1)])
+    client.apply(switch.name, replacing)
+    assert client.restore(switch.name, version).restored_rows == 1
+    assert client.version_that_is(switch.name, replacing) is None
+    assert client.apply(switch.name, replacing).discarded_rows == 1
+    assert client.version_that_is(switch.name, replacing)
+
+
 def test_the_commands_count_rows(new_switch, tmp_path):
     def said(*arguments) -> str:
         return " ".join(tasuki(*arguments, "--state", switch.rig.cluster.state.path).stdout.split())

@@ -89,8 +89,8 @@ class Client:
             return None
         if latest.digest != digest(body):
             return None
-        replaces_writes = latest.writes and msgspec.json.decode(body).get("keep_entries") is False
-        return None if replaces_writes else latest
+        replaces = msgspec.json.decode(body).get("keep_entries") is False
+        return None if replaces and not latest.has_only_its_file else latest
 
     def document(
         self, name: str, version: int, *, with_kept_settings: bool = False, file: bool = False

@@ -250,7 +250,7 @@ class Entries:
     # For the one edit of a deployment whose turn it is
 
     def has_only_its_file(self, deployment: Deployment) -> bool:
-        """Say whether the entries are the latest version's own file, with no write. Writes must be held."""
+        """Say whether the entries are the latest version's own file, with no write."""
         return self._writer.deployment(deployment.id).has_only_its_file
 
     def written_tables(self, deployment: Deployment) -> frozenset[str]:

@@ -47,8 +47,12 @@ async def list_versions(name: str, context: Context) -> list[api.Version]:
     """The versions that can be restored, oldest first."""
     deployment = context.find(name)
     *earlier, latest = views.versions(context.state, deployment)
-    writes = context.leader.entries.write_count(deployment.id)
-    return [*earlier, latest.model_copy(update={"writes": writes})]
+    entries = context.leader.entries
+    now = {
+        "writes": entries.write_count(deployment.id),
+        "has_only_its_file": entries.has_only_its_file(deployment),
+    }
+    return [*earlier, latest.model_copy(update=now)]
 
 
 @router.get("/{name}/versions/{number}", response_model=api.DeploymentRequest)
