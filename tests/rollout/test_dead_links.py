@@ -7,7 +7,16 @@ import pytest
 from tasuki.rollout import RouteBatch, hosts_of, intent, lost_copies, packet_counts
 from tasuki.rollout.state import link_name
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_partitions import RACKS, first_switch, heal, idle, is_live, progress
+from tests.rollout.test_partitions import (
+    RACKS,
+    cut_off,
+    first_switch,
+    heal,
+    idle,
+    is_live,
+    progress,
+    whole_rack,
+)
 from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.tenants import MODEL
 
@@ -268,3 +277,30 @@ def test_the_first_drop_at_a_cut_is_counted_within_5_s():
     send_across(cluster, 20)
     idle(cluster, 5)
     assert packet_counts(cluster.leader.state)["a"]["no_path"]
+
+
+@pytest.mark.parametrize("segments", ["x", "X"])
+def test_a_new_leader_commits_no_routes_from_a_healed_cut_that_would_drop_buffered_packets(segments):
+    """Their switch is to be reprogrammed, so the routes that were laid in the cut do not let them wait."""
+    cluster = Scenario(small_clos(pods=3))
+    near, far = whole_rack(cluster, RACKS[0]), whole_rack(cluster, RACKS[-1])
+    build = cluster.build("a", segments)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(near | far)))
+    cluster.settle()
+    cut_off(cluster, far)
+    cluster.wiring.long_silent.update(cluster.fabric.switches)
+    cluster.wait(4)
+    others = frozenset(cluster.fabric.switches) - {cluster.leader.state.current("a").hosts[0][0]}
+    evicting = cluster.build("b", "y", copies=1, blocks=1, racks=(0, 1))
+    cluster.acknowledge("b", evicting, cluster.propose("b", evicting, others))
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        idle(cluster, 0.5)
+    cluster.leader, cluster.has_election = None, False
+    heal(cluster)
+    idle(cluster, 1.5)
+    sent = send_across(cluster, 20)
+    idle(cluster, 1)
+    cluster.has_election = True
+    idle(cluster, 20)
+    assert all(packet.delivered for packet in sent)

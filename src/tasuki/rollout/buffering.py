@@ -78,6 +78,18 @@ def would_overtake(situation: Situation, pending: Generation) -> bool:
     return False
 
 
+def would_drop(situation: Situation, pending: Generation) -> bool:
+    """Say whether a generation would resume buffered packets only to drop them."""
+    for generation in situation.state.generations_of(pending.deployment):
+        for group in _buffering(situation, generation):
+            resume = Resume(generation.number, group.entry, group.number)
+            for index, entry in enumerate(pending.routing.entries.get(group.node, ())):
+                is_a_dead_end = entry.action == resume and not any(entry.groups.values())
+                if is_a_dead_end and not _wait_at(pending, _Group(group.node, index, 0)):
+                    return True
+    return False
+
+
 def has_register_ahead(release: Release, goal: Run | Deliver) -> bool:
     """Say whether packets that are headed for an entry have yet to meet a register of the tenant's."""
     chain = release.chain

@@ -11,7 +11,7 @@ from dataclasses import replace
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.place import TOLERANCE_MBPS
-from tasuki.rollout import accounts, buffering, counters, custody, losses
+from tasuki.rollout import accounts, buffering, counters, custody, losses, rest
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
@@ -61,6 +61,8 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         return True
     if release and buffering.would_overtake(situation, pending):
         return True
+    if buffering.would_drop(situation, pending) and rest.what_is_back(situation, pending):
+        return True  # The packets may have a path by now.
     if custody.is_outdated(situation, state.current(deployment.id), pending):
         return True
     is_awaiting_code = pending.awaits_machine_code and not _is_ready(situation, pending)
