@@ -505,9 +505,10 @@ def test_a_rack_that_crashes_once_it_has_been_heard_after_a_restore_hides_no_los
     assert not count_gaps(world)
 
 
-def test_the_loss_is_reported_as_unknown_if_a_rack_crashes_unheard_after_a_restore():
-    world, lost, _ = with_a_rack_that_crashes_after_a_restore(is_heard_first=False)
-    assert lost > 0
+def test_a_rack_that_crashes_unheard_after_a_restore_hides_no_packet_that_its_switches_got():
+    world, lost, counted = with_a_rack_that_crashes_after_a_restore(is_heard_first=False)
+    assert counted >= lost > 0
+    assert packet_counts(world.leader.state)["a"]["entered"] == len(world.promises.packets)
     assert count_gaps(world) == 1
 
 

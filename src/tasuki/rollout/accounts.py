@@ -44,7 +44,8 @@ def absorb(
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
-    admitted = {n: each for n, each in earlier.items() if n in state.generations}
+    stand_ins = {n: stand_in for n, stand_in in tally.stand_ins.items() if stand_in in state.generations}
+    admitted = {n: each for n, each in earlier.items() if n in state.generations or n in stand_ins}
     closed = {number for number in tally.closed if number in state.generations}
     for number, progress in report.generations.items():
         if progress.phase is Phase.CLOSED:
@@ -73,6 +74,7 @@ def absorb(
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
         queued_digests=report.queued_digests,
+        stand_ins=stand_ins,
     )
 
 

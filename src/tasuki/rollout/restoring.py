@@ -126,6 +126,7 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
             continue
         ended = situation.update_generation(ended, unheard=ended.unheard - gone - final)
         if gone:
+            _book_unreported_entries(situation.state, ended, gone)
             why = f"The last counts of {in_words(gone)} were lost in a restore."
             accounts.report_count_gap(situation, deployment.id, why)
         if not any(map(situation.up, ended.unheard)):
@@ -140,6 +141,20 @@ def _has_lost_its_counts(situation: Situation, rack: str, before: State) -> bool
 
 def _has_dropped_routes_before(situation: Situation, rack: str, ended: Generation) -> bool:
     return situation.up(rack) and all(n > ended.number for n in situation.observed.reports[rack].generations)
+
+
+def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[str]) -> None:
+    """Count as entered what switches got from these racks, beyond what the racks lived to report."""
+    for rack in racks:
+        stand_ins = state.tallies.get(rack, Tally()).stand_ins
+        for number in (number for number, stand_in in stand_ins.items() if stand_in == ended.number):
+            by_node = {
+                node: each.admitted.get(number, {}).get(rack, 0) for node, each in state.tallies.items()
+            }
+            reported = by_node.pop(rack)
+            add_to_totals(
+                state, ended.deployment, counts={"entered": max(0, sum(by_node.values()) - reported)}
+            )
 
 
 def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
@@ -185,6 +200,7 @@ def _keep_losses(state: State, latest: State, now_s: float) -> None:
 
 def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
     """Let packet counts go on, as the running nodes' do. Only then can they show what the restore loses."""
+    stand_in_of = {each.deployment: each.number for each in state.generations.values() if each.unheard}
     for node, tally in latest.tallies.items():
         if node in state.tallies and state.tallies[node].boot != tally.boot:
             accounts.retire_node(state, node, now_s)
@@ -196,9 +212,13 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
                 counts[name] = in_backup
             else:
                 add_to_totals(state, name, counts=in_backup)
+        ended = {n: g for n, g in latest.generations.items() if node in g.routing.entries}
+        ended |= {n: latest.generations[s] for n, s in tally.stand_ins.items() if s in latest.generations}
         state.tallies[node] = replace(
             state.tallies.get(node, Tally(boot=tally.boot)),
             counts=counts,
+            admitted=tally.admitted,
+            stand_ins={n: stand_in_of[g.deployment] for n, g in ended.items() if g.deployment in stand_in_of},
             queued_packet_ins=tally.queued_packet_ins,
             queued_digests=tally.queued_digests,
         )

@@ -451,6 +451,8 @@ class Tally:
     queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
     queued_digests: Mapping[str, int] = field(default_factory=dict)
     """By deployment, what waits here for a controller. It is lost if the node restarts."""
+    stand_ins: Mapping[int, int] = field(default_factory=dict)
+    """By each of its generations that a restore has ended, the empty generation that stands for it."""
 
 
 class Tallies(IndexedTable[str, Tally]):
