@@ -60,7 +60,7 @@ class Read:
 class Death:
     """A switch was killed, or given up, with these last writes in its registers.
 
-    `failures` counts those since the fabric was last at rest, with this one.
+    `failures` are the moments of all failures since the fabric was last at rest. The last is this one.
     """
 
     switch: str
@@ -68,7 +68,7 @@ class Death:
     moment: int
     writes_before: int
     held: Mapping[str, Write | None]
-    failures: int
+    failures: tuple[int, ...]
     is_given_up: bool
     returned_s: float = math.inf
 
@@ -84,8 +84,8 @@ class LossReport:
 @dataclass
 class Histories:
     now_s: float = 0.0
-    failures: int = 0
-    """Since the fabric was last at rest. One domain or machine that fails counts once."""
+    failures: tuple[int, ...] = ()
+    """When each began, since the fabric was last at rest. One domain or machine that fails counts once."""
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     deaths: list[Death] = field(default_factory=list)
@@ -122,6 +122,9 @@ class Histories:
     def answer(self, read: Read) -> None:
         self.reads.append(read)
         self.show(read.found)
+
+    def note_failure(self) -> None:
+        self.failures += (next(self._moments),)
 
     def note_death(self, switch: str, cells_of: Callable[[str], object], *, is_given_up=False) -> Death:
         held = {register: self.latest_in(cells_of(register)) for register in self.last_made}

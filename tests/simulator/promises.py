@@ -340,8 +340,6 @@ class Promises:
                 f"{name}: a false alarm",
             )
             exact = values == list(range(1, len(values) + 1))
-            expect(
-                self.is_strict or exact or (nodes_failed and excused),
-                NO_DROPS,
-                f"{register} counted {values}",
-            )
+            # After a failure, `check_histories` decides: writes that nobody has seen may be undone.
+            may_differ = nodes_failed and (self.is_strict or excused)
+            expect(exact or may_differ, NO_DROPS, f"{register} counted {values}")

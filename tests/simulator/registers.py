@@ -85,7 +85,7 @@ class RegisterWorld(World):
         operations = operations or int(not failures)
         leader = self.rng.choice(("stays", "stays", "is replaced", "is absent"))
         self.note(f"? an episode: {operations} operations, {failures} failures, and the leader {leader}")
-        self.promises.histories.failures, self._struck, self._at_rest = 0, [], self.stored
+        self.promises.histories.failures, self._struck, self._at_rest = (), [], self.stored
         first = len(self.promises.packets)
         self._pass(0.3)
         if self.rng.random() < 0.06:

@@ -32,10 +32,10 @@ class Record:
         self.histories.answer(self.histories.begin_read(REGISTER, self.cells[switch]))
 
     def cut(self) -> None:
-        self.histories.failures += 1
+        self.histories.note_failure()
 
     def kill(self, switch: str) -> None:
-        self.histories.failures += 1
+        self.histories.note_failure()
         self.histories.note_death(switch, lambda _: self.cells[switch])
         self.cells[switch] = Cells(switch, 32, 8)
 
@@ -122,6 +122,22 @@ def test_a_recovery_may_go_on_from_writes_that_were_not_shown_beside_the_lost_on
     record.report("b")
     record.run("b")
     assert record.broken() == broken
+
+
+def test_a_failure_excuses_no_write_that_was_shown_before_it_with_one_copy_of_the_cells(record):
+    record.run("a")
+    lose_a_lone_owner(record)
+    record.report("b")
+    record.run("b")
+    assert record.broken() == {UNDONE}
+
+
+def test_writes_may_die_with_two_holders_that_are_killed_in_turn(record):
+    record.kill("a")
+    record.kill("b")
+    record.report()
+    record.run("c")
+    assert not record.broken()
 
 
 def test_one_report_excuses_one_loss(record):

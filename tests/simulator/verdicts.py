@@ -8,7 +8,8 @@
 A branch may be lost only if all of this holds:
 
 - A switch that had its last write was killed or given up, before the other branch was first shown.
-- That was not the only failure since the fabric was at rest, unless the deployment has one copy.
+- With several copies, a second failure explains why no other switch has the writes. Either it began before
+  any of them was shown, or it killed another switch that had some. Both came since the fabric was at rest.
 - The leader reported the loss afterwards, and that report excuses no other.
 - No living holder had any of the lost writes.
 - A holder that was given up added nothing to the branch once it was back.
@@ -87,8 +88,8 @@ class Judge:
         deaths = [death for death in before if self._took(death, last)]
         if not deaths:
             return "no switch that had it was killed or given up"
-        if not any(each.is_given_up or each.failures > (0 if self._has_one_copy else 1) for each in deaths):
-            return f"the only failure was the one that killed {deaths[-1].switch}"
+        if not any(each.is_given_up or self._may_cost(each, lost, before) for each in deaths):
+            return f"only the failure that killed {deaths[-1].switch} explains it"
         for death in deaths:
             if death.switch == last.switch and last.at_s > death.returned_s + FENCED_WITHIN_S:
                 return f"{death.switch} was not fenced when it returned at {death.returned_s:.1f}"
@@ -102,6 +103,16 @@ class Judge:
         if reports:
             return f"{self._survivors(reports[0], lost, before)[0]} lived, and had some of them"
         return "that loss was not reported"
+
+    def _may_cost(self, death: Death, lost: Write, deaths: Collection[Death]) -> bool:
+        """Says whether the failures up to a death are enough to leave a branch on no switch."""
+        if not death.failures or self._has_one_copy:
+            return bool(death.failures)
+        earlier, first_shown_at = death.failures[:-1], min(write.shown_at for write in self._from(lost))
+        of_holders = (each for each in deaths if includes(each.held.get(self._register), lost))
+        return any(began_at < first_shown_at for began_at in earlier) or any(
+            each.failures[-1] in earlier for each in of_holders if each.failures
+        )
 
     def _took(self, death: Death, last: Write) -> bool:
         is_its_own = death.is_given_up and death.switch == last.switch and last.number > death.writes_before

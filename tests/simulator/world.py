@@ -464,7 +464,7 @@ class World:
     def note_failure(self) -> None:
         """To be called once for each failure of the data plane, as it begins."""
         self.nodes_failed = True
-        self.promises.histories.failures += 1
+        self.promises.histories.note_failure()
 
     def kill(self, name: str) -> None:
         """Kills a node as a failure does. To power off a drained switch excuses nothing, and is not this."""
