@@ -98,10 +98,23 @@ def test_one_write_flips_everything_with_no_loss_and_no_reordering(seed):
     assert sum(progress.balance for progress in scene.progress(1).values()) == 0
 
 
+def moving_with_no_standby():
+    """The cells go from b to d and back, by routes of their own."""
+    owners = [ReplicaSet((owner,), number) for number, owner in enumerate("bdd", 1)]
+    return [
+        alone(1, "b"),
+        alone(2, "d", after=owners[:1], hand_overs=["bad"]),
+        alone(3, "d", after=owners[:2], hand_overs=["bad"]),
+        alone(4, "b", after=owners, hand_overs=["dab"]),
+    ]
+
+
 @pytest.mark.parametrize("seed", SEEDS)
-def test_counts_have_no_gap_or_repeat_across_overlapping_hand_overs(seed):
-    scene = Scene(stateful(1, "b"), seed)
-    later = [stateful(2, "d"), stateful(3, "d"), stateful(4, "b")]
+@pytest.mark.parametrize("has_standby", [True, False])
+def test_counts_have_no_gap_or_repeat_across_overlapping_hand_overs(has_standby, seed):
+    paired = [stateful(number, owner) for number, owner in enumerate("bddb", 1)]
+    first, *later = paired if has_standby else moving_with_no_standby()
+    scene = Scene(first, seed)
     for routes in later:
         scene.prepare(routes)
     for routes in later:
@@ -321,7 +334,9 @@ def test_a_deletion_closes_everything_and_frees_the_cells():
     assert scene.counts(NO_DEPLOYMENT) == {"unknown_vni": 1}
     scene.remove("b", 1)
     assert scene.nodes["b"].cells(COUNT.id) is None
-    assert not scene.nodes["b"].awaited
+    for name in "acd":
+        scene.remove(name, 1)
+    assert not any(node.awaited for node in scene.nodes.values())
 
 
 def test_only_the_links_of_register_routes_are_probed_while_idle():

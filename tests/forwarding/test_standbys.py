@@ -211,7 +211,8 @@ def test_no_digest_tells_of_a_write_that_can_still_be_lost(ending):
     assert told() == ([1, 2] if ending == "is replaced" else [1, 2, 3])
 
 
-def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_standby():
+@pytest.mark.parametrize("do_later_ones_pass", [False, True])
+def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_standby(do_later_ones_pass):
     scene = Scene(stateful(1, "b"))
     send_unheard(scene, 1, "bd")
     for _ in range(OVERDUE_TICKS):
@@ -219,9 +220,23 @@ def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_st
     send_unheard(scene, 10, "bd")
     assert scene.nodes["b"].owns(COUNT.id, 1)
     fence(scene, "b")
+    send(scene, 10 * do_later_ones_pass)
     wake(scene, "b")
+    send(scene, 10 * (not do_later_ones_pass))
+    outcome = {"delivered": 10, "overtaken": 10} if do_later_ones_pass else {"delivered": 20}
+    assert scene.counts("tenant") == {"entered": 21, "switch_failure": 1, **outcome}
+    assert scene.counts_are_exact()
+
+
+def test_an_owner_that_runs_a_backlog_as_it_wakes_lets_none_of_it_out_if_it_was_replaced():
+    scene = Scene(stateful(1, "b"))
     send(scene, 10)
-    assert scene.counts("tenant") == {"entered": 21, "delivered": 20, "switch_failure": 1}
+    send_unheard(scene, 10, "bd", "bc")
+    fence(scene, "b")
+    send(scene, 1)
+    wake(scene, "b")
+    assert scene.counts("tenant") == {"entered": 21, "delivered": 11, "switch_failure": 10}
+    assert scene.counts_are_exact()
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -72,13 +72,6 @@ def expect_counting_to_go_on(cluster: Scenario, register: str = REGISTER) -> Non
     assert seen == list(range(1, len(seen) + 1))
 
 
-def expect_shown_counts_to_go_on(cluster: Scenario) -> None:
-    """An owner that is cut off may have counted packets that never left it. Nobody has seen those counts."""
-    cluster.settle()
-    assert all_arrive(cluster)
-    cluster.promises.check_histories(cluster.stored)
-
-
 @pytest.mark.parametrize("seconds", [4, 20, 100])
 def test_cells_outlast_a_pause_of_both_their_holders(seconds):
     cluster = counting_cluster()
@@ -287,7 +280,7 @@ def test_cells_outlast_a_pause_of_their_owner_while_its_standby_is_reprogrammed(
     assert not losses(cluster)
 
 
-def move_until_ready(cluster: Scenario) -> set[str]:
+def move_until_ready(cluster: Scenario, *, has_caught_up: bool) -> set[str]:
     """Moves the register, up to just before the commit. Returns the switches that only pass it on."""
     before = holders(cluster)
     build = cluster.build("a", "Y")
@@ -306,7 +299,7 @@ def move_until_ready(cluster: Scenario) -> set[str]:
             lambda: all(
                 (progress := cluster.situation.progress(node, pending))
                 and progress.phase is Phase.READY
-                and not progress.is_catching_up
+                and not (has_caught_up and progress.is_catching_up)
                 for node in pending.routing.entries
             )
         )
@@ -320,11 +313,12 @@ def move_until_ready(cluster: Scenario) -> set[str]:
     return between
 
 
+@pytest.mark.parametrize("has_caught_up", [True, False])
 @pytest.mark.parametrize("has_traffic", [True, False])
 @pytest.mark.parametrize("has_leader", [True, False])
-def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has_traffic):
+def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has_traffic, has_caught_up):
     cluster = counting_cluster()
-    between = move_until_ready(cluster)
+    between = move_until_ready(cluster, has_caught_up=has_caught_up)
     fail(cluster, between, "pause")
     cluster.tick(lambda: None)
     assert cluster.deployment("a").serving == cluster.deployment("a").target
@@ -337,7 +331,7 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     cluster.wait(2)
     assert len(cluster.promises.seen[REGISTER]) > counted
     cluster.has_election = True
-    expect_shown_counts_to_go_on(cluster)
+    expect_counting_to_go_on(cluster)
     assert not losses(cluster)
 
 
@@ -356,6 +350,7 @@ def test_flows_go_back_to_the_old_owner_if_the_new_one_is_cut_off_before_its_han
     assert new not in holders(cluster)
     assert all_arrive(cluster)
     assert not losses(cluster)
+    cluster.promises.check_histories(cluster.stored)
 
 
 def test_a_switch_is_not_drained_while_only_it_has_the_cells():
@@ -448,14 +443,15 @@ def stop(cluster: Scenario) -> list[str]:
     return cluster.leader.answers[ticket]
 
 
-def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over():
+@pytest.mark.parametrize("has_caught_up", [True, False])
+def test_cells_outlast_a_planned_stop_in_the_middle_of_a_broken_hand_over(has_caught_up):
     cluster = counting_cluster()
-    fail(cluster, between := move_until_ready(cluster), "pause")
+    fail(cluster, between := move_until_ready(cluster, has_caught_up=has_caught_up), "pause")
     cluster.tick(cluster.send_packets)
     assert stop(cluster) == []
     wake(cluster, *between)
     restart_all(cluster)
-    expect_shown_counts_to_go_on(cluster)
+    expect_counting_to_go_on(cluster)
     assert not losses(cluster)
 
 

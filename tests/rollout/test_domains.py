@@ -9,7 +9,8 @@ import pytest
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.rollout import AdminState, intent
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import expect_counting_to_go_on, holders, rest
+from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses, rest
+from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail
 from tests.rollout.test_partitions import cut_off, heal
 from tests.simulator.promises import Packet
@@ -129,3 +130,17 @@ def test_an_owner_with_one_way_out_outlasts_the_crash_of_any_switch_beyond_it(vi
         fail(cluster, [names.get(victim, victim)], "kill")
         cluster.wait(3)
         assert not cluster.situation.progress(owner, generation).lacking
+
+
+def test_an_owner_whose_one_way_out_crashes_loses_no_write():
+    """It is a minority of one, so it may not go on."""
+    cluster = with_one_way_out_of_a_pod()
+    way_out = f"{holders(cluster)[0][0]}-agg2"
+    with cluster.stalled():
+        fail(cluster, [way_out], "kill")
+        cluster.wait(3)
+    cluster.wiring.start(way_out)
+    cluster.settle()
+    assert all_arrive(cluster)
+    cluster.promises.check_histories(cluster.stored)
+    assert not losses(cluster)

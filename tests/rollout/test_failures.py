@@ -77,6 +77,28 @@ def test_a_packet_with_a_path_outlasts_several_failures_and_a_leader_that_is_awa
     assert not lost_since(cluster, first)
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_pauses_that_leave_a_register_no_majority_cost_no_write_and_only_counted_packets(seed):
+    cluster = busy_cluster(("xYz", "Xy")[seed % 2])
+    fail(cluster, victims := choose_victims(cluster, random.Random(seed)), "pause")
+    cluster.wait(ALLOWED_S)
+    cluster.wiring.long_silent.update(cluster.fabric.switches)
+    for _ in range(40):
+        cluster.leader = None
+        cluster.tick(cluster.send_packets)
+    cluster.wait(5)
+    for switch in victims:
+        cluster.wiring.processes[switch].paused = False
+    cluster.wait(ALLOWED_S)
+    first = len(cluster.promises.packets)
+    cluster.wait(2)
+    assert not lost_since(cluster, first)
+    cluster.promises.check_histories(cluster.stored)
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert sum(n for reason, n in counts.items() if reason not in NOT_DROPS) >= len(lost_since(cluster, 0))
+    assert not any(each.register_losses for each in cluster.leader.state.totals.values())
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_an_edit_that_is_ready_waits_for_the_parked_packets_of_the_version_before(seed):
     cluster = busy_cluster("xy")

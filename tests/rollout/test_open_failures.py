@@ -4,6 +4,7 @@ import pytest
 
 from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_dead_links import cut_links, send_across
 from tests.rollout.test_partitions import RACKS, cut_off, first_switch, heal, idle, whole_rack
 
@@ -35,6 +36,18 @@ def half_processed_on_a_switch_that_misses_a_flip() -> tuple[Scenario, list]:
     heal(cluster)
     idle(cluster, 20)
     return cluster, sent
+
+
+def with_the_only_holder_cut_off_and_an_edit() -> Scenario:
+    """The leader still reaches it."""
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "X", copies=1)
+    [owner] = holders(cluster)
+    cut_links(cluster, owner, cluster.fabric.neighbours[owner])
+    cluster.wait(25)
+    cluster.submit("a", "X", copies=1, entries="new")
+    cluster.wait(15)
+    return cluster
 
 
 @pytest.mark.xfail(
@@ -72,3 +85,19 @@ def test_an_edit_is_not_called_live_beside_a_rack_and_a_switch_that_may_only_be_
     cluster.send_version("a", cluster.build("a", "y", racks=(0, 2)))
     idle(cluster, 30)
     assert cluster.deployment("a").live_version == 1
+
+
+@pytest.mark.xfail(
+    reason="No flip leaves a living holder's cells behind.", raises=AssertionError, strict=True
+)
+def test_a_version_goes_live_although_a_registers_only_holder_is_cut_off_for_good():
+    cluster = with_the_only_holder_cut_off_and_an_edit()
+    assert cluster.deployment("a").live_version == 2
+
+
+def test_an_edit_that_waited_for_a_registers_only_holder_goes_live_with_every_write():
+    cluster = with_the_only_holder_cut_off_and_an_edit()
+    cluster.wiring.cut.clear()
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    expect_counting_to_go_on(cluster)
+    assert not losses(cluster)

@@ -2,6 +2,8 @@
 
 from dataclasses import replace
 
+import pytest
+
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Import, Purpose
 from tasuki.forwarding.packets import TAGS
@@ -80,14 +82,15 @@ def with_few_entries(limit: int) -> Scenario:
     return Scenario(with_entries(made, p=limit, q=limit, r=limit, t=limit))
 
 
-def test_a_register_is_refused_where_no_entry_would_be_left_for_a_hand_over():
-    assert "route_entries" in {
-        reason.code for reason in with_few_entries(8).submit("a", "X", blocks=2).reasons
-    }
+@pytest.mark.parametrize("limit", [8, 9])
+def test_a_register_is_refused_where_no_entry_would_be_left_for_a_hand_over(limit):
+    refusal = with_few_entries(limit).submit("a", "X", blocks=2)
+    assert "route_entries" in {reason.code for reason in refusal.reasons}
 
 
-def test_an_edit_goes_live_after_a_register_has_moved_to_switches_with_no_entry_to_spare():
-    cluster = with_few_entries(10)
+@pytest.mark.parametrize("limit", [10, 11, 12])
+def test_an_edit_goes_live_after_a_register_has_moved_to_switches_with_no_entry_to_spare(limit):
+    cluster = with_few_entries(limit)
     cluster.deploy("a", "X", blocks=2)
     assert cluster.submit("a", "Y", blocks=9) is None
     cluster.wait(7)

@@ -150,3 +150,16 @@ def test_a_new_leader_carries_a_stop_on_with_no_request():
     cluster.leader = cluster.leader_type(cluster)
     idle(cluster, 5)
     assert all(packet.delivered for packet in sent)
+
+
+def test_a_stop_that_begins_before_packets_are_known_to_be_buffered_lets_them_arrive():
+    cluster = Scenario(fabric("wh9 hm9 me9", "m", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "X", copies=1)
+    idle(cluster, 1)
+    cluster.fail_node("m", "pause", 4)
+    idle(cluster, 1.2)
+    cluster.wiring.long_silent.add("m")
+    sent = send_across(cluster, 5)
+    idle(cluster, 0.05)
+    assert not stop(cluster)
+    assert all(packet.delivered for packet in sent)
