@@ -354,7 +354,9 @@ class World:
         histories, last = self.promises.histories, next(reversed(self.stored.events), 0)
         for serial in itertools.takewhile(last.__lt__, reversed(state.events)):
             if (event := state.events[serial]).kind == "register_writes_lost":
-                for register in filter(event.message.__contains__, histories.last_made):
+                builds = (build for versions in self.promises.stored.values() for build in versions.values())
+                registers = {register.id for build in builds for register in build.registers}
+                for register in filter(event.message.__contains__, registers):
                     histories.reports[register].append(LossReport(self.now_s, self._kept(register)))
         for number, generation in state.generations.items() if histories.trace else ():
             before = self.stored.generations.get(number)
