@@ -18,4 +18,4 @@ would go on giving packets to the old version, through that switch. To call the 
 **Found by.** A review of the fixes for failures.
 
 **Since.** Seeds 4200220 and 4200383 of the simulator's `--paths` each lose a few half-processed packets that had a path, with no leader and several nodes out.
-They are not traced, and are expected to fail in `tests/simulator/test_open_seeds.py`.
+[Traced later](../../runs/a-review-of-changed-fault-tests.md#four-seeds-that-had-stopped-failing): 4200383 is the first case above, and 4200220 was another bug, which is mended.
