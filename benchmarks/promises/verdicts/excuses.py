@@ -128,6 +128,10 @@ class Excuses:
     def failures_around(self, start: float, end: float) -> list[Note]:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
 
+    def repair_spans(self, failure: Note) -> list[tuple[float, float]]:
+        """When routes may change for a failure, and for its end. Only a leader lays them."""
+        return [(at, _due_back(at, self.silences)) for at in (failure["at"], failure["until"])]
+
     def crashes_around(self, start: float, end: float) -> list[Note]:
         """The failures that took a node's memory. A pause or a cut takes none."""
         return [failure for failure in self.failures_around(start, end) if failure["how"] != "pause"]

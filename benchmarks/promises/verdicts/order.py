@@ -5,7 +5,6 @@ from collections import defaultdict
 import numpy as np
 
 from .evidence import Evidence, Finding
-from .excuses import RETURN_S
 
 
 def _overtaken(seen: Evidence, index: int) -> np.ndarray:
@@ -25,13 +24,14 @@ def _overtaken(seen: Evidence, index: int) -> np.ndarray:
 def _cause(seen: Evidence, name: str, serial: int) -> str:
     """Empty if a failure or a return, or the repair that follows each, may have let a later packet pass."""
     sent, arrived = seen.record.sent["at"][serial], seen.fates.arrived[serial]
-    failures = [f for f in seen.excuses.failures_around(sent, arrived) if seen.excuses.hits(name, f)]
+    failures = [
+        failure
+        for failure in seen.excuses.failures
+        if any(since < arrived and sent < until for since, until in seen.excuses.repair_spans(failure))
+    ]
     if not failures:
-        return "with none of their nodes failed"
-    repairs = [span for f in failures for span in ((f["at"], f["at"] + RETURN_S), (f["until"], f["back"]))]
-    if not any(since < arrived and sent < until for since, until in repairs):
         return "though no node had lately failed or returned"
-    return ""
+    return "" if any(seen.excuses.hits(name, f) for f in failures) else "with none of their nodes failed"
 
 
 def flows_keep_order(seen: Evidence) -> Finding:
