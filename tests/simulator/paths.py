@@ -36,6 +36,8 @@ class ReturningWorld(World):
         # By register, its latest stamp. By switch and register, the last made while the switch was out.
         self._stamps: dict[str, Stamp] = {}
         self._missed: dict[tuple[str, str], Stamp] = {}
+        # By register and generation, its two holders and their arbiter.
+        self._voters: dict[tuple[str, int], set[str]] = {}
         self._releases: list[Release] = []
         # In each of the last ticks. A rebuilt copy gives a path as a node does that returns.
         self._serving: deque[dict[str, Release | None]] = deque(maxlen=round(GRACE_S / TICK_S))
@@ -132,6 +134,9 @@ class ReturningWorld(World):
     def _note_releases(self) -> None:
         if self.leader:
             self._releases = list(self.leader.state.releases.values())
+            for number, generation in self.leader.state.generations.items():
+                for register, arbiter in generation.routing.arbiters.items():
+                    self._voters[register, number] = {*generation.routing.holders[register], arbiter}
             deployments = self.leader.state.deployments.values()
             self._serving.append({each.id: self.leader.state.release(each.serving) for each in deployments})
 
@@ -177,10 +182,19 @@ class ReturningWorld(World):
         needs = [set(self.fabric.neighbours[goal])]
         for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
             needs.append({copy.switch for copy in copies if self._has_loaded(copy.switch, segment.id)})
+            if needs_cells and any(self._may_be_stale(register.id, out) for register in segment.registers):
+                return False
             if needs_cells:
                 needs += filter(None, (self._with_the_cells(register.id) for register in segment.registers))
         islands = (self._island(switch, out) for switch in self.fabric.neighbours[packet.endpoint])
         return any(all(island & one_of for one_of in needs) for island in islands)
+
+    def _may_be_stale(self, register: str, out: set[str]) -> bool:
+        """Says whether two of its three voters are out, and the third cannot know what they have decided."""
+        stamps = {name: process.machine.stamp(register) for name, process in self.wiring.processes.items()}
+        latest = max(stamps.values())
+        has_won = latest.is_of_a_lone_holder and any(stamps[name] == latest for name in stamps.keys() - out)
+        return not has_won and len(self._voters.get((register, latest.generation), set()) & out) >= 2
 
     def _with_the_cells(self, register: str) -> set[str]:
         """Returns the living switches whose cells are of the latest epoch.
