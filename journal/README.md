@@ -62,6 +62,8 @@ One that is *superseded in part* says at its top by what.
 ### Registers
 
 - [One history for each register: terms and an arbiter](decisions/terms-and-an-arbiter.md)
+- [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
+- [Marks: order at a register, with no clock](decisions/marks.md)
 - [A standby that keeps only the cells](decisions/a-standby-that-keeps-only-the-cells.md)
 - [A register's cells carry their shape and their presets](decisions/cells-carry-their-shape.md)
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)

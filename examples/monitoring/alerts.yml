@@ -76,7 +76,7 @@ groups:
           summary: Some flows of {{ $labels.deployment }} have no path left. Their drops are counted.
           action: "`tasuki status {{ $labels.deployment }}` names the ports. Bring back or undrain a switch there."
       - alert: TasukiPacketsWereLost
-        expr: increase(deployment_reason:tasuki_packets_dropped:max{reason=~"switch_failure|link_overload"}[5m]) > 0
+        expr: increase(deployment_reason:tasuki_packets_dropped:max{reason=~"switch_failure|overtaken|link_overload"}[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.deployment }} lost packets to {{ $labels.reason }}."
