@@ -180,6 +180,8 @@ def test_a_rows_rates_follow_an_added_key(new_switch):
     write(switch, insert=[host(2, meter_config=bursts(1, 1)), host(3, meter_config=bursts(1, 1))])
     assert row_colours(switch, 2, 2) == [GREEN, RED]
     switch.deploy(**externs.KEYS | with_a_ternary_key_for_hosts(externs.PROGRAM))
+    warnings = switch.rig.client.deployment(switch.name).warnings
+    assert [each.subjects for each in warnings if each.code == "cells_lost"] == [("ingress.host_rates",)]
     assert (row_colours(switch, 2, 2)[-1], row_colours(switch, 3, 2)) == (RED, [GREEN, RED])
 
 

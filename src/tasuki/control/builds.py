@@ -161,6 +161,7 @@ def compile_version(
         counter_epoch=_counter_epoch(heir),
         counter_sizes=arrays.counter_sizes,
         counted_keys=arrays.counted_keys,
+        metered_keys=arrays.metered_keys,
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
     )

@@ -14,7 +14,7 @@ from tasuki.digests import digest
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import cast_presets, presets_of
-from tasuki.p4 import BUCKETS_PREFIX, Program, Table, is_added, presets_in_bank
+from tasuki.p4 import BUCKETS_PREFIX, ROW_ID_PREFIX, Program, Table, is_added, presets_in_bank
 from tasuki.p4.access import signed_registers
 from tasuki.rollout import Build, CompileJob
 from tasuki.split import RegisterShape
@@ -32,6 +32,7 @@ class Arrays:
     presets: Mapping[str, Mapping[int, int]]
     counter_sizes: Mapping[str, int]
     counted_keys: Mapping[str, str]
+    metered_keys: Mapping[str, str]
     lost_cells: tuple[Reason, ...]
 
 
@@ -75,11 +76,18 @@ def inherit_arrays(
     counted_keys = {
         table.direct_counter: _describe_keys(table, program)
         for table in program.tables().values()
-        if table.direct_counter
+        if table.direct_counter and not is_added(table.direct_counter)
     }
-    losses = *_losses(job, registers, counter_sizes), *_rekeyed_counters(job, counted_keys)
+    metered_keys = {
+        table.direct_meter.name.removeprefix(ROW_ID_PREFIX): _describe_keys(table, program)
+        for table in program.tables().values()
+        if table.direct_meter and table.direct_meter.gives_row_id
+    }
+    losses = *_losses(job, registers, counter_sizes), *_rekeyed(job, counted_keys, metered_keys)
     lost = job.own_build.lost_cells if job.own_build else losses
-    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, counted_keys, lost)
+    return _refuse_if_too_large(unused) or Arrays(
+        in_use, unused, presets, counter_sizes, counted_keys, metered_keys, lost
+    )
 
 
 def _sources(job: CompileJob) -> Sequence[Build]:
@@ -154,8 +162,10 @@ def _describe_keys(table: Table, program: Program) -> str:
     return " ".join(f"{ranks[key.name]}:{key.kind}<{program.bits(key.field)}>" for key in table.keys)
 
 
-def _rekeyed_counters(job: CompileJob, counted_keys: Mapping[str, str]) -> Iterator[Reason]:
-    """A row's count is named by its key, and so does not follow the row to a table with other keys."""
+def _rekeyed(
+    job: CompileJob, counted_keys: Mapping[str, str], metered_keys: Mapping[str, str]
+) -> Iterator[Reason]:
+    """A row's count and buckets are named by its key, and so do not follow it to a table with other keys."""
     for build in _sources(job)[:1]:
         for name, keys in sorted(counted_keys.items()):
             if build.counted_keys.get(name, keys) != keys:
@@ -163,6 +173,10 @@ def _rekeyed_counters(job: CompileJob, counted_keys: Mapping[str, str]) -> Itera
                     f"The table of counter {name} has other keys, so its rows count from 0 again, "
                     "or from what an earlier row with the same match, key by key, had counted."
                 )
+                yield Reason("cells_lost", message, subjects=(name,))
+        for name, keys in sorted(metered_keys.items()):
+            if build.metered_keys.get(name, keys) != keys:
+                message = f"The table of meter {name} has other keys, so its rows' buckets may be full again."
                 yield Reason("cells_lost", message, subjects=(name,))
 
 
