@@ -755,3 +755,19 @@ def test_packets_that_never_left_for_the_standby_run_at_their_own_entry_once_the
     assert len(scene.delivered) == 40
     assert all(len(packet.steps) == 1 for _, packet in scene.delivered)
     assert scene.counts_are_exact()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_standby_gets_the_vote_if_the_owner_has_restarted_while_the_arbiter_was_away(seed):
+    """The owner's links work again, so only the owner itself can say that it has lost the streams."""
+    scene = Scene(stateful(1, "b"), seed)
+    send(scene, 10)
+    fence(scene, "c")
+    scene.kill("b")
+    scene.bring_up("b")
+    wake(scene, "c")
+    for _ in range(3):
+        retry(scene)
+    send(scene, 10)
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()

@@ -144,6 +144,8 @@ class Custody:
         share = self._shares.get(message.generation)
         station = share.stations.get((neighbour, message.tag, message.goes_back)) if share else None
         if share is None or station is None:
+            if isinstance(message, Status) and message.is_ping:  # Silence would keep an arbiter from voting.
+                self._traffic.send(neighbour, Broken(message.tag, message.generation, not message.goes_back))
             return
         if isinstance(message, Receipt):
             slowest = min(message.bytes_per_s, self._traffic.links.bytes_per_s(neighbour))

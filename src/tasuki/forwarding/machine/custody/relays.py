@@ -3,7 +3,8 @@
 A *stream* is a route between two nodes that have cells. Its messages need no open edge: each names its
 generation, whose number is never reused, and a node that has restarted never holds that generation again.
 They are lost only when a session ends. The nodes on both sides of it then send `Broken` to their ends of the
-stream, which ask again until they hear from each other.
+stream, which ask again until they hear from each other. A node that has lost the stream answers with
+`Broken`.
 """
 
 from msgspec.structs import replace
@@ -69,9 +70,8 @@ class Voter(Relay):
 
     def take(self, message: StreamMessage) -> None:
         if all(self._has_lost.values()) and not isinstance(message, Broken):
-            self._has_lost[not message.goes_back] = (
-                False  # It may have been cut off itself, so it tries again.
-            )
+            # It may have been cut off itself, so it tries again.
+            self._has_lost[not message.goes_back] = False
         self._has_lost[message.goes_back] = isinstance(message, Broken)
         if isinstance(message, Broken):
             message = replace(message, is_past_the_arbiter=True)
