@@ -1,8 +1,7 @@
-"""A register whose standby is away is stored in its place, so that one crash does not empty it."""
+"""A register whose standby is away gets another, or else is stored, so that one crash does not empty it."""
 
 import contextlib
 import json
-import signal
 
 from tasuki.errors import UnavailableError
 from tests.cluster.test_old_state import FRAME
@@ -14,7 +13,7 @@ from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
 
-def test_the_cells_outlast_a_crash_of_their_only_holder(tmp_path):
+def test_no_write_is_lost_in_a_crash_of_the_only_switch_that_has_a_copy(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)
         rig.send(100, FRAME)
@@ -22,11 +21,17 @@ def test_the_cells_outlast_a_crash_of_their_only_holder(tmp_path):
         state = stored_state(rig)
         [(owner, standby)] = state.current(state.named("app").id).routing.holders.values()
         rig.cluster.stop(standby)
-        eventually(lambda: stored_state(rig).saved_cells)
-        rig.cluster.signal(signal.SIGKILL, owner)
+
+        def another_has_the_cells() -> bool:
+            current = (state := stored_state(rig)).current(state.named("app").id)
+            [holders] = current.routing.holders.values()
+            return len(holders) == 2 and standby not in holders and not current.keepers
+
+        eventually(another_has_the_cells)
+        rig.cluster.stop(owner)
         rig.cluster.start(standby)
-        eventually(lambda: rig.client.deployment("app").register_losses)
-        assert rig.client.registers("app")[0].cells == {3: 7}
+        eventually(lambda: cells_of(rig, "app") and rig.client.registers("app")[0].owner != owner)
+        assert (cells_of(rig, "app"), rig.client.deployment("app").register_losses) == ({3: 7}, 0)
 
 
 def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):

@@ -83,7 +83,7 @@ def test_routes_that_were_stored_with_ranks_open_without_them():
     run, ranked = ["Run", 1, 0, False, 0, []], ["Run", 1, 0, False, 0, [7, 2]]
     entries = [[action, {}, [], False, 2] for action in (run, ranked, ["Deliver", 2, [7, 2]], ["Forward"])]
     wait = {"node": "s", "entry": 0, "group": 0, "goal": ranked, "holds_ports": True}
-    old = {"routing": {"entries": {"s": entries}}, "waits": [wait], "stage": "pending"}
+    old = {"routing": {"entries": {"s": entries}}, "waits": [wait], "stage": "pending", "release": None}
     stored = schema.migrated({schema.VERSION_KEY: b"4", "generations/9": msgspec.msgpack.encode(old)})
     new = msgspec.msgpack.decode(stored["generations/9"])
     actions = [Run(1), Run(1, is_resumed=True), Deliver(2), Forward()]

@@ -78,8 +78,8 @@ def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
             RunningCluster(tmp_path).signal(signal.SIGSTOP, SWITCH, "orchestrator-0")
         finally:
             os.kill(supervisor.pid, number)
-    # With its only leader paused, a planned stop can save nothing, and says so.
-    assert supervisor.returncode == (1 if number == signal.SIGINT else -number)
+    # A planned stop wakes its only leader, and so can save all.
+    assert supervisor.returncode == (0 if number == signal.SIGINT else -number)
     eventually(lambda: not any(map(is_alive, pids)))
 
 
