@@ -55,6 +55,8 @@ def _book_unreported_sources(situation: Situation, closed: Generation) -> None:
     racks = set(situation.endpoints_of(closed)) - situation.yet_to_join(closed)
     if surplus <= 0:
         return
+    if any(not situation.up(each) and each not in situation.observed.dead for each in closed.routing.copiers):
+        return  # That one is only silent, and may yet report the same copies itself.
     if closed.restarted:  # A copier. Nobody can tell its copies from packets that a dead rack let in.
         add_to_totals(state, closed.deployment, counts={"replicated": surplus})
     elif any(closed.number not in state.tallies[rack].closed for rack in racks):

@@ -139,6 +139,8 @@ async def test_a_frame_that_grows_is_answered_though_its_rack_has_crashed(start_
         rig.send(frame_to(WRAPPED, 5, TENANT_MTU_BYTES))
         await until(lambda: rig.counts()["too_big"])
         rig.kill("west")
+        # Routes that were bound on the dying sessions would never be ready, and no leader lays them again.
+        await until(lambda: all("west" in rig.progress(1)[switch].cut for switch in "ac"))
         await rig.start_late("west")
         await rig.flip(stateless(2, deliver_to=rig.deliver_to, growth_bytes=TUNNEL_BYTES))
         rig.send(frame_to(WRAPPED, 6, TENANT_MTU_BYTES))
