@@ -33,6 +33,9 @@ A test may be weaker where one of these changed the promise:
 | `emulator/node/test_{backlog,stalls}.py`, `rollout/test_shown_counts.py` | Names and signatures. | as strict | |
 | `simulator/test_no_leader.py` | `overtaken` counts as a loss. | weaker: overtaken | Its random world does not check the 1 s. `paths.py` does. |
 | `simulator/{paths,test_registers}.py` | Only shown writes are owed, and no take-over excuses one. | weaker: shown. Otherwise stricter | |
+| `simulator/paths.py`, `_may_be_stale` | A register with two of its three voters out is no path, even if both are dead. | weaker: stale, but too wide | One of the two must be a living holder. Seeds 0 to 99 pass. |
+| `cluster/test_lone_registers.py` | A third switch keeps the cells, and no loss is reported. | stricter, but the store no longer stood in with two copies | That case is in `rollout/test_lone_holders.py`. |
+| `cluster/test_up.py` | A stop with a paused leader succeeds. | stricter | |
 | `simulator/verdicts.py`, dating | A branch counts from when it was first shown. | right: shown | |
 | `simulator/verdicts.py`, a second failure | Any earlier failure excused a killed holder's writes. | too lax | It must begin before the first lost write was shown, or kill another holder. It may still be far from the register. |
 | `simulator/world.py`, reports | A report before a register's first write was ignored. Seeds 1011 and 1092 of `--stops` failed. | the judge was wrong | Such a report counts, and still excuses only one loss. |
@@ -44,8 +47,8 @@ A test may be weaker where one of these changed the promise:
 | `simulator/stops.py` | A restore gives every holder up, and stopped nodes must be empty. | stricter | |
 | `p4runtime/test_{fetching,packets,side_by_side}.py`, `emulator/node/test_cpu_ports.py` | Tests of loans became tests of the queue, on real processes too. | as strict | The bound on a wait for a controller is now in bytes, not seconds. |
 | `p4runtime/test_{leader_changes,costly_requests}.py` | An xfail went. A huge prefix is refused. | as strict | |
-| `control/test_{builds,submitting,forgetting}.py`, `emulator/engine/test_state.py`, `benchmarks/promises/verdicts/ledger.py` | Edits keep cells and rows. Shims became migrations. | as strict, for the new rules | |
-| `benchmarks/promises/verdicts/{order,packets}.py` | A port may reorder for 10 s after a failure. `overtaken` is a true reason only within 1 s. | weaker: ports | |
+| `control/test_{builds,submitting,forgetting}.py`, `emulator/engine/test_state.py`, `benchmarks/promises/verdicts/ledger.py` | Edits keep cells and rows. Shims became migrations. | as strict, for the new rules | The ledger takes the order among rows of older files from what it reads. That is left open. |
+| `benchmarks/promises/verdicts/{order,packets}.py` | A port may reorder for 10 s under a leader after a failure or a return. `overtaken` is a true reason only within 1 s. | weaker: ports | |
 
 ## Four seeds that had stopped failing
 
@@ -65,5 +68,5 @@ Seeds from 4200000 of `--paths` were also run at f84a6bd4, and stopped after abo
 |---|---|
 | 4200009 | Two packets were `overtaken` that were sent 1.1 and 1.2 s after the second of two failures. A known issue. |
 | 4200077 | A cut healed with no leader, and the rack's routes had no copy. A known issue. |
-| 4200093 | An owner and its arbiter were silent. The checker knows of no majority, so it takes the standby for a path. |
+| 4200093 | An owner and its arbiter were silent. The checker then knew of no majority, and took the standby for a path. |
 | 4200195 | It passes since the fix for 4200220. It was not traced. |

@@ -102,6 +102,20 @@ def test_a_switch_with_no_sram_keeps_no_cells_and_the_drain_goes_on():
     assert holders(cluster) == ("g",)
 
 
+def test_the_store_stands_in_for_a_standby_that_no_switch_can_be():
+    cluster = counting_on(fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e"))
+    cluster.wait(1)
+    seen = cluster.promises.seen[REGISTER]
+    counted_with_a_standby = len(seen)
+    cluster.fail_node("d", "kill", 1000)
+    cluster.until(lambda: cluster.leader.state.saved_cells)
+    cluster.fail_node("g", "kill", 1)
+    counted = len(seen)
+    cluster.until(lambda: len(seen) > counted)
+    assert seen[counted] > counted_with_a_standby > 0
+    cluster.until(lambda: cluster.leader.state.totals.get("a", Totals()).register_losses)
+
+
 @pytest.mark.parametrize("spare_blocks", [0, 1])
 def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
     cluster = amid_anothers_rollout()

@@ -37,7 +37,7 @@ class ReturningWorld(World):
         self._stamps: dict[str, Stamp] = {}
         self._missed: dict[tuple[str, str], Stamp] = {}
         # By register and generation, its two holders and their arbiter.
-        self._voters: dict[tuple[str, int], set[str]] = {}
+        self._voters: dict[tuple[str, int], tuple[str, ...]] = {}
         self._releases: list[Release] = []
         # In each of the last ticks. A rebuilt copy gives a path as a node does that returns.
         self._serving: deque[dict[str, Release | None]] = deque(maxlen=round(GRACE_S / TICK_S))
@@ -136,7 +136,7 @@ class ReturningWorld(World):
             self._releases = list(self.leader.state.releases.values())
             for number, generation in self.leader.state.generations.items():
                 for register, arbiter in generation.routing.arbiters.items():
-                    self._voters[register, number] = {*generation.routing.holders[register], arbiter}
+                    self._voters[register, number] = (*generation.routing.holders[register], arbiter)
             deployments = self.leader.state.deployments.values()
             self._serving.append({each.id: self.leader.state.release(each.serving) for each in deployments})
 
@@ -190,11 +190,16 @@ class ReturningWorld(World):
         return any(all(island & one_of for one_of in needs) for island in islands)
 
     def _may_be_stale(self, register: str, out: set[str]) -> bool:
-        """Says whether two of its three voters are out, and the third cannot know what they have decided."""
+        """Says whether two of its three voters are out, and the third cannot know what they have decided.
+
+        A leader does without a holder that is dead, so one of the two must be a holder that lives.
+        """
         stamps = {name: process.machine.stamp(register) for name, process in self.wiring.processes.items()}
         latest = max(stamps.values())
         has_won = latest.is_of_a_lone_holder and any(stamps[name] == latest for name in stamps.keys() - out)
-        return not has_won and len(self._voters.get((register, latest.generation), set()) & out) >= 2
+        voters = self._voters.get((register, latest.generation), ())
+        has_a_silent_holder = any(name in out and name in stamps for name in voters[:2])
+        return not has_won and has_a_silent_holder and len(out.intersection(voters)) >= 2
 
     def _with_the_cells(self, register: str) -> set[str]:
         """Returns the living switches whose cells are of the latest epoch.
