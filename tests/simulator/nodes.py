@@ -202,7 +202,7 @@ class Wiring:
             if not self._runs(process):
                 process.was_paused = True
                 continue
-            self._fence_itself(process)
+            self.fence_itself(process)
             if process.loading and now_s >= process.loading:
                 process.loading, process.stirred = None, True
             if tick and process.machine.needs_tick:
@@ -237,7 +237,7 @@ class Wiring:
             self.cut and frozenset((process.name, neighbour)) in self.cut
         )
 
-    def _fence_itself(self, process: Process) -> None:
+    def fence_itself(self, process: Process) -> None:
         """As the datapath does when it wakes from a pause, if some neighbour has fenced it meanwhile."""
         was_paused, process.was_paused = process.was_paused, False
         has_fenced = (each.ended_by and name in self.processes for name, each in process.sessions.items())

@@ -6,7 +6,7 @@ from tasuki.forwarding.entries import TO_STANDBY, Deliver, Forward, Ingress, Res
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
-from tasuki.forwarding.machine.waits import Waits
+from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
 from tasuki.forwarding.messages import Close, Confirm
 
 # How many ticks an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
@@ -40,6 +40,9 @@ class Closing:
             action = vertex.entry.action
             if isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
+                if takes_over_a_hold(vertex, end):
+                    end.vertex.is_handed_on = True
+                    self._custody.review(end.vertex.generation)
             elif isinstance(action, Ingress):
                 self._traffic.ports.wake(vertex)
         for vertex in generation.vertices:

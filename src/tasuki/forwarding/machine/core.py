@@ -169,7 +169,8 @@ class NodeMachine:
         self, deployment: str, generations: tuple[int, ...], invited: frozenset[str] = frozenset()
     ) -> None:
         """An endpoint that is `invited` flips only as far as it has routes, so that its ports stay open."""
-        if self._name in invited and max(generations, default=0) not in self._generations:
+        lacks_newest = self._name in invited and max(generations, default=0) not in self._generations
+        if lacks_newest:
             newest_held = max(self._generations.keys() & generations, default=0)
             generations, invited = tuple(each for each in generations if each <= newest_held), frozenset()
         newest, known = max(generations, default=0), self._committed.get(deployment)
@@ -193,6 +194,8 @@ class NodeMachine:
                 if generation.number < newest:
                     self._rebinding.supersede(generation)
                 self._wake(generation)
+                if lacks_newest:
+                    self._dead_ends.learn_of_missed_routes(generation)
             self._custody.review(generation)
         self._note_change()
 

@@ -8,6 +8,9 @@ But a switch learns at once that a hop is gone for good: the neighbour answers, 
 generation. It tells the entries before it, and the ingress then buffers, where any version can take over.
 That holds up the port's packets that could still be delivered too. So it ends if no new routes come,
 and does not begin for a neighbour that has merely restarted.
+
+An endpoint that has missed several commits needs no such word. The routes that it wakes have been replaced
+already, so their registers have gone on without them, and its whole backlog would be overtaken there.
 """
 
 from tasuki.forwarding.entries import TO_STANDBY, Hop, Ingress
@@ -45,10 +48,15 @@ class DeadEnds:
             if Hop(neighbour, word.entry) not in _hops_in_use(vertex):
                 continue
             if isinstance(vertex.entry.action, Ingress):
-                vertex.is_a_dead_end, self._ticks_left[vertex] = True, NEW_ROUTES_WAIT_TICKS
-                self._hold(vertex, is_held_back=True)
+                self._await_new_routes(vertex)
             else:
                 self._tell_sources(vertex)
+
+    def learn_of_missed_routes(self, generation: Generation) -> None:
+        """Takes in that an endpoint wakes a generation which routes that it lacks have already replaced."""
+        for vertex in generation.vertices:
+            if isinstance(vertex.entry.action, Ingress) and vertex.ordered_groups and vertex.has_input:
+                self._await_new_routes(vertex)
 
     def tick(self) -> None:
         for vertex, left in list(self._ticks_left.items()):
@@ -58,6 +66,10 @@ class DeadEnds:
             elif left == 1:
                 del self._ticks_left[vertex]
                 self._hold(vertex, is_held_back=False)
+
+    def _await_new_routes(self, entrance: Vertex) -> None:
+        entrance.is_a_dead_end, self._ticks_left[entrance] = True, NEW_ROUTES_WAIT_TICKS
+        self._hold(entrance, is_held_back=True)
 
     def _hold(self, entrance: Vertex, *, is_held_back: bool) -> None:
         entrance.is_held_back = is_held_back

@@ -105,6 +105,7 @@ class Vertex:
 
     `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
     the hop that each ordered group has last chosen. An `Ingress` at a dead end `is_held_back`.
+    A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
     """
 
     __slots__ = (
@@ -123,6 +124,7 @@ class Vertex:
         "hops_in_use",
         "index",
         "is_a_dead_end",
+        "is_handed_on",
         "is_held_back",
         "is_unsorted",
         "lanes",
@@ -153,7 +155,7 @@ class Vertex:
         self.held: deque[Batch] = deque()
         self.has_backlog = False
         self.hops_in_use: dict[int, Hop] = {}
-        self.is_a_dead_end = self.is_held_back = False
+        self.is_a_dead_end = self.is_held_back = self.is_handed_on = False
         self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
         self.closed = False

@@ -6,6 +6,10 @@
 entries of their own as far as their last register. Such a `Run` gathers them until its sources have closed,
 and the segment's other entries wait for it.
 
+**Held packets join the resumed ones.** Generations take a register in turn, so the packets that one holds
+would run before those that a later one resumes, although those may be older. An owner that still holds its
+packets when a later generation offers to resume them therefore hands them on, to be sorted with the others.
+
 **A backup that refuses has earlier packets.** With a register ahead, its source waits for it although a
 better hop has returned, since what has failed together usually returns together.
 
@@ -16,8 +20,9 @@ ones from registers.
 
 from typing import cast
 
-from tasuki.forwarding.entries import Deliver, Run
+from tasuki.forwarding.entries import UNRUN, Deliver, Run
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.traffic import NoRoute
 
 PATIENCE_TICKS = 40
 """Twice what a silent neighbour gets before it is fenced."""
@@ -133,6 +138,12 @@ class Waits:
         if vertex.duty is not Duty.RUN or any(other.held or self._is_gathering(other) for other in earlier):
             return False
         return any(other.held for other in self.behind(vertex))
+
+
+def takes_over_a_hold(resume: Vertex, place: NoRoute) -> bool:
+    """Whether a `Resume` has a way on for packets that a register's owner still holds unrun."""
+    is_held = place.group == UNRUN and place.vertex.holding and bool(place.vertex.registers)
+    return is_held and bool(resume.live_hops())
 
 
 def _step(run: Vertex) -> tuple[int, int]:

@@ -283,8 +283,9 @@ class Custody:
 
     def _assign(self, holder: Holder) -> None:
         """Have a holder's entries hold their packets until they are examined, if their duty has changed."""
-        duty = holder.duty
+        holders_duty = holder.duty
         for run in holder.runs:
+            duty = Duty.BUFFER if run.is_handed_on else holders_duty
             if run.is_open and run.duty is not duty:
                 run.duty = duty
                 self._traffic.holds.hold_again(run)

@@ -1,0 +1,29 @@
+# Late packets: keep them from being overtaken across generations
+
+## The problem
+
+Only a packet sent within 1 s of a failure may be dropped as `overtaken`. On real processes, a machine that was cut off for 3 s lost all that its rack sent for 4.3 s, and so 1.3 s beyond the healing.
+An owner that woke just before routes without it were committed cost 31 packets. A sweep over hand-built clusters (a pod, a rack or an owner that is cut off or paused at a flip) found two causes.
+
+1. **An endpoint fed routes that it knew were replaced.** It had missed commits 33 and 47, and had routes only for 33. On hearing of both it woke 33, and sent its whole backlog there.
+   A superseded generation refuses nothing, so the backlog ended at an owner that had been replaced, and was resumed after the packets of 47.
+2. **Generations take a register in turn, but packets do not come in the order of generations.** Packets of 67 were stuck, and only 86 resumed them. Meanwhile 74 and 78 held later packets, and ran them first.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Count an overtaken packet as `no_path` if it was resumed. | Not built. It would hide the second cause, whose packets had a path. |
+| Void a generation whose `Resume` waits while its `Ingress` does not. | Not built. It mends one case, and a drain that needs the commit could wait for itself. |
+| Ignore refusals once a generation is superseded. | Not built. It moves packets to a switch that the leader may not hear. |
+| **Hold such an `Ingress` back, as at a dead end.** | Built, for the first cause. In its test the last lost packet was sent 3.8 s after the cut, and now within 1 s. |
+| **An owner hands the packets that it still holds to the repair's `Resume`.** | Built, for the second. The leader already laid that entry, for owners whose cells never come. A paused rack lost 51 packets and a woken owner over 1 s of all flows. Both now lose none. |
+
+Neither can break order or a register's history. Both only buffer packets, and marks still decide which may run.
+
+A wrong guess: that the woken owner alone would show the loss. Over 200 single pauses of an owner lost nothing late. It took two registers and two passes, which keep an old generation open while two more are committed.
+
+## Left
+
+- A switch finds its hop silent, and only then its backup. So a pod that is cut off takes 1.5 s of packets before it refuses. `tests/rollout/test_late_packets.py` has that as an expected failure.
+- Packets on a switch that the leader hears only after new routes have begun to run are still overtaken. No node outside knows of them.
