@@ -64,6 +64,7 @@ One that is *superseded in part* says at its top by what.
 - [One history for each register: terms and an arbiter](decisions/terms-and-an-arbiter.md)
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
+- [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
 - [A standby that keeps only the cells](decisions/a-standby-that-keeps-only-the-cells.md)
 - [A register's cells carry their shape and their presets](decisions/cells-carry-their-shape.md)
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
@@ -125,6 +126,7 @@ One that is *superseded in part* says at its top by what.
 - [A stricter promise check](runs/a-stricter-promise-check.md)
 - [A wider promise check](runs/a-wider-promise-check.md)
 - [Fabrics nobody had seen](runs/fabrics-nobody-had-seen.md)
+- [Faults aimed at flips and hand-overs](runs/faults-aimed-at-flips.md)
 - [Kestrel under its real load](runs/line-rate.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
