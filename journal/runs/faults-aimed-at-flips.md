@@ -50,7 +50,9 @@ Each is `unshare -n python -m benchmarks.registers RECORD --faults N`, at 400 or
 | ef7f97b7 | `--spines 2 --changes 2` | 38603 | 112 | 101 | 102 | 89 | 33 | 155,005 | 0 | 0 |
 | ef7f97b7 | `--spines 2 --aggs --changes 3` | 78179 | 111 | 94 | 102 | 89 | 45 | 185,555 | 3 | 73 |
 | 8f0b0152 | `--spines 2 --changes 3` | 244670 | 104 | 88 | 89 | 81 | 41 | 163,570 | 0 | 0 |
-| in all | | | 1,245 | 1,025 | 1,106 | 940 | 486 | | | |
+| 1a2904a0 | `--spines 2 --changes 3` | 920005 | 55 | 46 | 49 | 45 | 20 | 93,775 | 0 | 0 |
+| 1a2904a0 | `--spines 2 --aggs --changes 3` | 50459 | 56 | 47 | 50 | 41 | 23 | 90,035 | 8 | 0 |
+| in all | | | 1,356 | 1,118 | 1,205 | 1,026 | 529 | | | |
 
 "Starved" runs shared their cores with other work, so that packets took seconds with no fault. Five short runs before these, of 56 faults, served to mend the tool. They broke the same two checks and no other.
 
