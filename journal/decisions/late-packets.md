@@ -23,7 +23,18 @@ Neither can break order or a register's history. Both only buffer packets, and m
 
 A wrong guess: that the woken owner alone would show the loss. Over 200 single pauses of an owner lost nothing late. It took two registers and two passes, which keep an old generation open while two more are committed.
 
+## Results
+
+On real processes at 8b4c90db, on three or four cores of a loaded machine, with `python -m benchmarks.registers DIR --faults 30 --spines 2`. No count was given twice, undone or out of order.
+
+| faults | `overtaken` | lost with a path, and sent over 1 s after the fault |
+|---|---|---|
+| `--kinds pair isolate --aggs`, seed 495458 | 1 | 14, as `switch_failure`, sent up to 1.6 s after a cut between two machines |
+| `--kinds pause`, seed 902972 | 196 | 31, sent up to 1.3 s after the pause of a second segment's owner |
+
 ## Left
 
+- That pause of an owner. The repair began to run when the owner woke, 0.5 s before the next one was committed, and 150 packets were overtaken. Probably the owner took the packets that waited for it, unheard. It was not traced.
+- A recirculating program lost 3.6 s in a cut between two machines, before this change. No hand-built cluster showed it, so it may not be mended. One guess: an owner that has its cells, and waits for resumed packets, gets no `Resume`.
 - A switch finds its hop silent, and only then its backup. So a pod that is cut off takes 1.5 s of packets before it refuses. `tests/rollout/test_late_packets.py` has that as an expected failure.
 - Packets on a switch that the leader hears only after new routes have begun to run are still overtaken. No node outside knows of them.
