@@ -39,6 +39,7 @@ A test may be weaker where one of these changed the promise:
 | `simulator/verdicts.py`, dating | A branch counts from when it was first shown. | right: shown | |
 | `simulator/verdicts.py`, a second failure | Any earlier failure excused a killed holder's writes. | too lax | It must begin before the first lost write was shown, or kill another holder. It may still be far from the register. |
 | `simulator/world.py`, reports | A report before a register's first write was ignored. Seeds 1011 and 1092 of `--stops` failed. | the judge was wrong | Such a report counts, and still excuses only one loss. |
+| `simulator/verdicts.py`, fencing | A switch that was given up, served again and was given up again was called unfenced. Seed 1001799 of `--registers` failed at 482c5618. | the judge was wrong | A giving up counts only for writes that go on from the old cells. It excuses no later loss either. |
 | `rollout/test_garbage_collection.py` | 6 of 8 storms had to collect, and now 12 of 16. | as strict | Of seeds 0 to 47, 43 collect at 6592c82d and 45 now. So it had failed by chance. Twice as many storms must keep the promises. |
 | `rollout/test_route_entries.py` | An xfail at 8 entries passes at 10. | as strict: 8 is now refused, not stuck | 8 and 9 must be refused, and 10 to 12 go live. |
 | `rollout/test_lone_holders.py` | An xfail waited for a lone owner, which no longer occurs. | stricter | |

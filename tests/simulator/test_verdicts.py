@@ -170,6 +170,31 @@ def test_a_holder_that_was_given_up_must_stop_once_it_is_back(record, packets_af
     assert record.broken() == broken
 
 
+@pytest.mark.parametrize(
+    ("has_new_cells", "is_given_up_again", "broken"),
+    [(True, True, set()), (True, False, {UNDONE}), (False, True, {FORK})],
+)
+def test_a_holder_that_was_given_up_may_serve_again_only_with_new_cells(
+    record, has_new_cells, is_given_up_again, broken
+):
+    def give_up():
+        record.cut()
+        death = record.histories.note_death("a", lambda _: record.cells["a"], is_given_up=True)
+        record.report("b")
+        death.returned_s = record.histories.now_s
+
+    give_up()
+    for switch in "bb":
+        record.run(switch)
+    if has_new_cells:
+        record.copy("b", "a")
+    for switch in "aaaa":
+        record.run(switch)
+    give_up() if is_given_up_again else record.report("b")
+    record.run("b")
+    assert record.broken() == broken
+
+
 def test_a_packet_that_meets_a_later_one_of_its_flow_is_reordered(record):
     record.run("a", is_delivered=False, serial=21)
     record.run("a", serial=20)

@@ -85,6 +85,7 @@ class Judge:
     def _objection(self, lost: Write, last: Write, replaced_at: float) -> str | None:
         """Says why a branch may not be lost, or else uses up the report of its loss."""
         before = [death for death in self._histories.deaths if death.moment < replaced_at]
+        before = [death for death in before if not self._has_rejoined(death, lost, last)]
         deaths = [death for death in before if self._took(death, last)]
         if not deaths:
             return "no switch that had it was killed or given up"
@@ -103,6 +104,15 @@ class Judge:
         if reports:
             return f"{self._survivors(reports[0], lost, before)[0]} lived, and had some of them"
         return "that loss was not reported"
+
+    def _has_rejoined(self, death: Death, lost: Write, last: Write) -> bool:
+        """Says whether a given-up switch is back, and the branch does not go on from its old cells.
+
+        That giving up then neither excuses the branch's loss, nor forbids its writes.
+        """
+        began_later = lost.parent is not None and lost.parent.at_s > death.returned_s
+        began_afresh = lost.at_s > death.returned_s and not includes(last, death.held.get(self._register))
+        return began_later or began_afresh
 
     def _may_cost(self, death: Death, lost: Write, deaths: Collection[Death]) -> bool:
         """Says whether the failures up to a death are enough to leave a branch on no switch."""
