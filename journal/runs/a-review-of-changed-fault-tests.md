@@ -35,6 +35,8 @@ A test may be weaker where one of these changed the promise:
 | `simulator/{paths,test_registers}.py` | Only shown writes are owed, and no take-over excuses one. | weaker: shown. Otherwise stricter | |
 | `simulator/paths.py`, `_may_be_stale` | A register with two of its three voters out is no path, even if both are dead. | weaker: stale, but too wide | One of the two must be a living holder. Seeds 0 to 99 pass. |
 | `cluster/test_lone_registers.py` | A third switch keeps the cells, and no loss is reported. | stricter, but the store no longer stood in with two copies | That case is in `rollout/test_lone_holders.py`. |
+| `emulator/node/test_grown.py` | It waits for the cut before it lays new routes. | as strict: a leader lays such routes again, and its rig has none | |
+| `p4runtime/test_listeners.py`, a dead switch | The queue may show as empty before its digests show as lost. | weaker: counts may be 5 s behind | |
 | `cluster/test_up.py` | A stop with a paused leader succeeds. | stricter | |
 | `simulator/verdicts.py`, dating | A branch counts from when it was first shown. | right: shown | |
 | `simulator/verdicts.py`, a second failure | Any earlier failure excused a killed holder's writes. | too lax | It must begin before the first lost write was shown, or kill another holder. It may still be far from the register. |
