@@ -209,25 +209,6 @@ def test_a_member_that_is_written_during_a_pause_reaches_the_version_that_lacks_
     assert switch.mark_of(frame(1)) == 36
 
 
-def test_the_answer_warns_that_rows_with_another_key_count_from_0(switch):
-    assert switch.primary().write((INSERT, TO_HOST)) == ["OK"]
-    keys = with_a_ternary_key_for_hosts(PROGRAM)
-    (warning,) = submit(switch, **keys).warnings
-    assert "count from 0" in warning.message
-    assert not submit(switch, **keys, cookie=1).warnings
-
-
-def test_the_answer_warns_of_counts_if_keys_of_one_width_change_places(new_switch):
-    def with_keys(*names: str) -> dict:
-        program = json.loads(PROGRAM)
-        (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
-        hosts["key"] = [hosts["key"][0] | {"name": name} for name in names]
-        return {"program": program, "p4info": None}
-
-    switch = new_switch(**with_keys("one", "other"))
-    assert [each.code for each in submit(switch, **with_keys("other", "one")).warnings] == ["cells_lost"]
-
-
 def test_a_file_that_replaces_is_sent_again_once_an_undo_has_brought_rows_back(new_switch):
     switch = new_switch(**PLAIN.keys())
     client, replacing = switch.rig.client, document(switch.vni, **PLAIN.keys(keep_entries=False))

@@ -27,7 +27,6 @@ from tasuki.p4 import (
     load_entries,
     load_externs,
     load_profiles,
-    load_program,
     load_segment,
     read_settings,
     signature_of,
@@ -87,7 +86,8 @@ def compile_version(
     It does without any of those that is missing, since it is damaged in the store.
     `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
     """
-    source = digest(request.program + read_settings(request.entries).encode())
+    key_changes = msgspec.json.encode(request.key_changes) if request.key_changes else b""
+    source = digest(request.program + read_settings(request.entries).encode() + key_changes)
     earlier_split = blobs.get(job.earlier[-1].split) if job.earlier else None
     previous = decode_split(earlier_split) if earlier_split else None
     if previous and job.earlier[-1].is_outdated:
@@ -95,7 +95,7 @@ def compile_version(
     targets = _Targets(job, target_compiler)
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
-        program = load_program(request.program, request.entries, without=without, is_new=True)
+        program = request.load_program(without=without, is_new=True)
         entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
         if kept:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
@@ -160,7 +160,6 @@ def compile_version(
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(heir),
         counter_sizes=arrays.counter_sizes,
-        counted_keys=arrays.counted_keys,
         metered_keys=arrays.metered_keys,
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
@@ -173,7 +172,7 @@ def compile_version(
 def catalog_of(name: str, body: bytes) -> bytes:
     """Encode the schema and the entries that a deployment's document gives."""
     request = read_request(name, body)
-    program = load_program(request.program, request.entries)
+    program = request.load_program()
     return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
 
 

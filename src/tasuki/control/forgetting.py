@@ -24,6 +24,7 @@ from tasuki import p4
 from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, View, items
+from tasuki.entries.rekeying import counter_cell
 from tasuki.errors import TasukiError
 from tasuki.forwarding.epochs import epoch_and_counter
 from tasuki.p4.limits import MAX_SIZE
@@ -123,14 +124,16 @@ class _Rows:
         for new in await leader.entries.read_each(deployment, self._new_keys):
             for counter, table, keys in new:
                 for key in keys:
-                    self._cells[counter].add(p4.row_id(*items.unpack_row_key(key, table)))
+                    self._cells[counter].add(
+                        counter_cell(*items.unpack_row_key(key, table), table.key_changes)
+                    )
                     await self._pace.step()
 
     def _new_keys(self, view: View) -> list[tuple[str, p4.TableSignature, set[bytes]]]:
         found = []
         for name, counter in view.schema.direct_counters.items():
             table = view.schema.tables[name]
-            known = self._keys[counter, table.keys]
+            known = self._keys[counter, table.keys, table.key_changes]
             new = set(itertools.filterfalse(known.__contains__, view.items_in(Space(Kind.ROW, name))))
             known.update(new)
             found.append((counter, table, new))

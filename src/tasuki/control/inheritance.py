@@ -31,7 +31,6 @@ class Arrays:
     unused: tuple[Register, ...]
     presets: Mapping[str, Mapping[int, int]]
     counter_sizes: Mapping[str, int]
-    counted_keys: Mapping[str, str]
     metered_keys: Mapping[str, str]
     lost_cells: tuple[Reason, ...]
 
@@ -73,21 +72,14 @@ def inherit_arrays(
     counter_sizes = {
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
-    counted_keys = {
-        table.direct_counter: _describe_keys(table, program)
-        for table in program.tables().values()
-        if table.direct_counter and not is_added(table.direct_counter)
-    }
     metered_keys = {
         table.direct_meter.name.removeprefix(ROW_ID_PREFIX): _describe_keys(table, program)
         for table in program.tables().values()
         if table.direct_meter and table.direct_meter.gives_row_id
     }
-    losses = *_losses(job, registers, counter_sizes), *_rekeyed(job, counted_keys, metered_keys)
+    losses = *_losses(job, registers, counter_sizes), *_rekeyed(job, metered_keys)
     lost = job.own_build.lost_cells if job.own_build else losses
-    return _refuse_if_too_large(unused) or Arrays(
-        in_use, unused, presets, counter_sizes, counted_keys, metered_keys, lost
-    )
+    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, metered_keys, lost)
 
 
 def _sources(job: CompileJob) -> Sequence[Build]:
@@ -162,18 +154,9 @@ def _describe_keys(table: Table, program: Program) -> str:
     return " ".join(f"{ranks[key.name]}:{key.kind}<{program.bits(key.field)}>" for key in table.keys)
 
 
-def _rekeyed(
-    job: CompileJob, counted_keys: Mapping[str, str], metered_keys: Mapping[str, str]
-) -> Iterator[Reason]:
-    """A row's count and buckets are named by its key, and so do not follow it to a table with other keys."""
+def _rekeyed(job: CompileJob, metered_keys: Mapping[str, str]) -> Iterator[Reason]:
+    """A row's buckets are named by its key, and so do not follow it to a table with other keys."""
     for build in _sources(job)[:1]:
-        for name, keys in sorted(counted_keys.items()):
-            if build.counted_keys.get(name, keys) != keys:
-                message = (
-                    f"The table of counter {name} has other keys, so its rows count from 0 again, "
-                    "or from what an earlier row with the same match, key by key, had counted."
-                )
-                yield Reason("cells_lost", message, subjects=(name,))
         for name, keys in sorted(metered_keys.items()):
             if build.metered_keys.get(name, keys) != keys:
                 message = f"The table of meter {name} has other keys, so its rows' buckets may be full again."

@@ -18,7 +18,7 @@ from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.entries.merging import Mode
 from tasuki.errors import InputError
-from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, load_program, read_settings
+from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, read_settings
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.digests import digest_table
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
@@ -39,7 +39,7 @@ class Config:
 
 def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Config:
     request = read_request(name, body)
-    program = load_program(request.program, request.entries, without=left_out)
+    program = request.load_program(without=left_out)
     schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
     externs, settings = load_externs(request.program), read_settings(request.entries)
     pipeline = load_pipeline(program, schema, request.p4info, externs, settings)

@@ -6,14 +6,16 @@ never calls `read_request` itself: a worker does, under its memory limit, and se
 
 import ipaddress
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
+from tasuki import p4
 from tasuki.addresses import host_and_port
 from tasuki.digests import digest
+from tasuki.entries.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import plain_request
@@ -49,6 +51,11 @@ class Request:
     p4info: str | None = None
     cookie: int | None = None
     added_params: Mapping[str, Mapping[str, Value]] = field(default_factory=dict)
+    key_changes: KeyChanges = field(default_factory=dict)
+
+    def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
+        program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
+        return with_key_changes(program, self.key_changes)
 
 
 def read_request(name: str, body: bytes) -> Request:
@@ -61,6 +68,7 @@ def read_request(name: str, body: bytes) -> Request:
         keys = _decode_keys(body)
         program, entries = bytes(keys.pop("program", b"")), bytes(keys.pop("entries", b"null"))
         p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
+        changes = bytes(keys.pop("key_changes", b"{}"))
         rest = _decode_service_keys(keys)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"The deployment is not a JSON object: {error}.") from None
@@ -77,10 +85,13 @@ def read_request(name: str, body: bytes) -> Request:
         added_params = decode(
             msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
         )
+    with Place("key_changes"):
+        key_changes = decode(changes, dict[str, tuple[KeyChange, ...]])
     text, number = _read_config(p4info, cookie)
     program = as_described(program, text)
+    service = read_service(rest)
     return Request(
-        name, read_service(rest), program, entries, digest(body), keep_entries, text, number, added_params
+        name, service, program, entries, digest(body), keep_entries, text, number, added_params, key_changes
     )
 
 

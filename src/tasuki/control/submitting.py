@@ -16,6 +16,7 @@ from functools import partial
 from typing import Any
 
 from tasuki.control.builds import catalog_of
+from tasuki.control.key_changes import inherit_key_changes
 from tasuki.control.leader import Document, Leader
 from tasuki.control.pipeline_configs import keep_settings
 from tasuki.digests import digest
@@ -114,6 +115,7 @@ class _Edit:
         if not (self.dry or is_plain or mode is Mode.REPLACE):
             entries.release_writes(self.known)
         document, discarded = await self._with_settings_kept()
+        document = await self._with_key_changes(document)
         change = EntriesChange(file)
         try:
             merging = None if is_plain else await self._merged(document, file, undone)
@@ -196,6 +198,16 @@ class _Edit:
         kept = await leader.workers.run(keep, self._tenant)
         document = await leader.read(self.known.name, kept.body, self._tenant) if kept.body else self.document
         return document, Counter(kept.discarded)
+
+    async def _with_key_changes(self, document: Document) -> Document:
+        leader, name = self.leader, self.known.name
+        try:
+            latest = await leader.blobs.get(self._version(self.known.version).document)
+        except NotFoundError:  # It is damaged, and this very edit may heal that.
+            return document
+        inherit = partial(inherit_key_changes, name, latest, document.body)
+        body = await leader.workers.run(inherit, self._tenant)
+        return await leader.read(name, body, self._tenant) if body else document
 
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
         blobs, latest = self.leader.blobs, self._version(self.known.version)

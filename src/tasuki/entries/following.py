@@ -57,8 +57,8 @@ class Follower:
         if self._keeps_keys(space):
             return [key]
         old, new = self.origin.tables[space.name], self.schema.tables[space.name]
-        found = _spellings(key, old, new)
-        if _can_merge_rows(old, new) and key not in _spellings(found[0], new, old):
+        found = spellings_of(key, old, new)
+        if _can_merge_rows(old, new) and key not in spellings_of(found[0], new, old):
             raise CannotFollowError("the table's keys cannot tell it from other rows")
         return found
 
@@ -124,7 +124,8 @@ def _can_merge_rows(old: TableSignature, new: TableSignature) -> bool:
     return is_narrower or old.has_priorities > new.has_priorities
 
 
-def _spellings(key: bytes, old: TableSignature, new: TableSignature) -> list[bytes]:
+def spellings_of(key: bytes, old: TableSignature, new: TableSignature) -> list[bytes]:
+    """Convert a row's key, as `Follower.spellings` does, but even if another row would get the same."""
     match, priority = items.unpack_row_key(key, old)
     by_name = {each.name: (part, each) for part, each in zip(match, old.keys, strict=True)}
     if len(by_name) < len(match) or not new.keys:

@@ -201,7 +201,8 @@ class Schema:
         old, new = origin.tables.get(name), self.tables.get(name)
         if old is None or new is None:
             return False
-        if replace(new, max_size=old.max_size, actions=old.actions, rates_table=old.rates_table) != old:
+        resized = replace(new, max_size=old.max_size, actions=old.actions, rates_table=old.rates_table)
+        if replace(resized, key_changes=old.key_changes) != old:
             return False
         if self.most_calls[name] < origin.most_calls[name]:
             return False

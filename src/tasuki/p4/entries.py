@@ -53,10 +53,10 @@ class Entry:
     idle_timeout_ns: int = field(default=0, compare=False)
 
 
-def row_id(match: Iterable[Match], priority: int) -> int:
-    """Number a row by its key alone, so that every switch and version gives it the same counter cell."""
+def row_id(match: Iterable[Match], priority: int, layout: str = "") -> int:
+    """Number a row by its key alone, as every switch does. Rows of another `layout` get other numbers."""
     parts = [f"{m.low:x}-{m.high:x}" if isinstance(m, Range) else f"{m.value:x}&{m.mask:x}" for m in match]
-    return xxhash.xxh3_64_intdigest(f"{priority} {' '.join(parts)}".encode()) >> (64 - ROW_ID_BITS)
+    return xxhash.xxh3_64_intdigest(f"{layout}{priority} {' '.join(parts)}".encode()) >> (64 - ROW_ID_BITS)
 
 
 def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ...]:

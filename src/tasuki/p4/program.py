@@ -303,6 +303,7 @@ class Table:
     has_idle_timeouts: bool = False
     initial_entries: tuple[Entry, ...] = ()  # rows to start from, which `load_entries` adds to a file's
     const_rows: frozenset[int] = frozenset()  # the `row_id` of each of those that cannot be changed
+    key_changes: str = ""  # how edits have changed its keys, for `entries/rekeying.py`
     source: str = field(default="", compare=False)  # the file and line, where p4c has noted them
 
     @property

@@ -40,6 +40,7 @@ class TableSignature:
     """Where the rates of its direct meter are, if that can be given any."""
     const_rows: tuple[int, ...] = ()
     """The `row_id` of each row that is const, in a table whose other rows are not."""
+    key_changes: str = ""
 
     def is_const(self, match: Iterable[Match], priority: int) -> bool:
         """Say whether a row with this key cannot be written."""
@@ -85,4 +86,5 @@ def signature_of(table: Table, program: Program) -> TableSignature:
         has_idle_timeouts=table.has_idle_timeouts,
         rates_table=rates_table_of(table),
         const_rows=tuple(sorted(table.const_rows)),
+        key_changes=table.key_changes,
     )

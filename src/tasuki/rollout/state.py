@@ -143,8 +143,6 @@ class Build:
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """Of its counters that have an index."""
-    counted_keys: Mapping[str, str] = field(default_factory=dict)
-    """For each direct counter, the order, kinds and widths of its table's keys."""
     metered_keys: Mapping[str, str] = field(default_factory=dict)
     """For each direct meter that can have rates, the order, kinds and widths of its table's keys."""
     lost_cells: tuple[Reason, ...] = ()

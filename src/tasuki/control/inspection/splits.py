@@ -43,7 +43,7 @@ async def _latest(leader: Leader, situation: Situation, deployment: Deployment) 
 
 def _source(name: str, body: bytes, split: Split) -> p4.Program:
     request = read_request(name, body)
-    return p4.load_program(request.program, request.entries, without=sessions_left_out(split))
+    return request.load_program(without=sessions_left_out(split))
 
 
 def _survey(name: str, body: bytes, split: Split) -> tuple[SourceNames, list[dict[str, int]]]:

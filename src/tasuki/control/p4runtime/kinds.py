@@ -21,6 +21,7 @@ from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
+from tasuki.entries.rekeying import counter_cell
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
 from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
@@ -120,7 +121,7 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
         if row.meter_config and table.meter and not table.signature.rates_table:
             row, settings = replace(row, meter_config=None), _naming_meter(table.meter)
         if table.counter and (sets_count or verb is Verb.INSERT):  # An earlier entry may have had its cell.
-            counter = _counter_write(table.counter, row, message.counter_data)
+            counter = _counter_write(table, table.counter, row, message.counter_data)
         if table.profile_id and row.calls:
             profile = pipeline.profiles[table.profile_id]
             before = partial(profiles.require_one_style, profile, is_one_shot=True)
@@ -147,7 +148,7 @@ async def _add_resources(
 ) -> None:
     """Add those parts of an entry that are read only when they are asked for."""
     if table.counter and wanted.HasField("counter_data"):
-        arrays.write_count(await reader.count(table.counter, _cell_of(row)), into.counter_data)
+        arrays.write_count(await reader.count(table.counter, _cell_of(table, row)), into.counter_data)
     if wanted.HasField("meter_config"):
         into.MergeFrom(p4r.TableEntry(meter_config=meters.write_config(row.meter_config)))
     if wanted.HasField("time_since_last_hit"):
@@ -173,7 +174,9 @@ async def _read_direct_counters(reader: Reader, wanted: p4r.DirectCounterEntry) 
         async for row in _rows_with_resources(reader, table, entry):
             entity = p4r.Entity()
             tables.write_key(table, row, entity.direct_counter_entry.table_entry)
-            arrays.write_count(await reader.count(counter, _cell_of(row)), entity.direct_counter_entry.data)
+            arrays.write_count(
+                await reader.count(counter, _cell_of(table, row)), entity.direct_counter_entry.data
+            )
             yield entity
 
 
@@ -193,7 +196,7 @@ async def _rows_with_resources(
 def _plan_count(table: Table, entry: p4r.TableEntry, data: p4r.CounterData | None) -> Plan:
     counter = _require_counter(table, entry)
     row = TableEntry(table.name, tables.read_match(table, entry), tables.read_priority(table, entry))
-    write = None if data is None else _counter_write(counter, row, data)
+    write = None if data is None else _counter_write(table, counter, row, data)
     return Plan(after=partial(_require_row, table, row), counter=write)
 
 
@@ -237,12 +240,12 @@ def _require_counter(table: Table, entry: p4r.TableEntry) -> str:
     return table.counter
 
 
-def _counter_write(counter: str, row: TableEntry, data: p4r.CounterData) -> cells.CounterWrite:
-    return cells.CounterWrite(counter, [_cell_of(row)], arrays.read_count(data))
+def _counter_write(table: Table, counter: str, row: TableEntry, data: p4r.CounterData) -> cells.CounterWrite:
+    return cells.CounterWrite(counter, [_cell_of(table, row)], arrays.read_count(data))
 
 
-def _cell_of(row: TableEntry) -> int:
-    return p4.row_id(row.match, row.priority)
+def _cell_of(table: Table, row: TableEntry) -> int:
+    return counter_cell(row.match, row.priority, table.signature.key_changes)
 
 
 def _no_such_entry(table: str) -> GRPCError:

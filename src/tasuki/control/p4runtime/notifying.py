@@ -47,7 +47,8 @@ async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
         for name in watches.keys() - timed.keys():
             del watches[name]
         for name, table in timed.items():
-            if name not in watches or watches[name].table.keys != table.signature.keys:
+            old, new = watches[name].table if name in watches else None, table.signature
+            if old is None or (old.keys, old.key_changes) != (new.keys, new.key_changes):
                 watches[name] = IdleWatch(table.signature)
             with contextlib.suppress(*PASSING_ERRORS):
                 await _sweep(switch, pipeline, table, watches[name], offer)

@@ -12,7 +12,7 @@ _SLOTS_FOR_WRITES = 1 << 22
 
 
 class RowCounters:
-    """One table's counts in one replica. A row counts in a *slot*, and is known outside by its `row_id`.
+    """One table's counts in one replica. A row counts in a *slot*, and is known outside by its cell.
 
     The bank's rows have the first slots. A written row has one for as long as any of its states is kept.
     What it had counted by then lasts only if the table `remembers`.
@@ -84,7 +84,7 @@ class RowCounters:
 
 
 class DirectCounter:
-    """Has a cell for each `row_id`, whichever replicas hold it.
+    """Has each row's `counter_cell`, whichever replicas hold it.
 
     Of a replica that is gone it keeps only the cells that have counted. The leader has it forget those of
     rows that are gone, in two steps (see `control/forgetting.py`).

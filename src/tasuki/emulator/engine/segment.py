@@ -21,6 +21,7 @@ from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
+from tasuki.entries.rekeying import counter_cell
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
 from tasuki.forwarding.pages import Shape, presets_of
 from tasuki.p4 import (
@@ -32,7 +33,6 @@ from tasuki.p4 import (
     Program,
     Queue,
     is_added,
-    row_id,
 )
 from tasuki.p4.metering.rates import cells_by_row
 
@@ -126,8 +126,8 @@ class Compiler:
     def bank_image(self, entries: Entries) -> BankImage:
         cells = {}
         for name in self.image.direct:
-            rows = rows_of(self._tables[name], entries)
-            cells[name] = array("Q", [row_id(row.match, row.priority) for row in rows])
+            rows, changes = rows_of(self._tables[name], entries), self._tables[name].key_changes
+            cells[name] = array("Q", [counter_cell(row.match, row.priority, changes) for row in rows])
         presets = {name: presets_of(values) for name, values in entries.presets.items()}
         rates = (name for name in self._tables if name.startswith(RATES_PREFIX))
         bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
@@ -229,7 +229,7 @@ class RunningSegment:
     def counters(self) -> dict[str, Counts]:
         """The (packets, bytes) of every cell that has counted, by the array's name in its epoch.
 
-        A direct counter has a cell for each `row_id`, whichever banks hold it. Those that the program
+        A direct counter has a cell for each row, whichever banks hold it. Those that the program
         does not declare are left out.
         """
         return {name: counts for name, held in self._declared().items() if (counts := held.nonzero())}

@@ -79,6 +79,7 @@ class RowFormat:
     has_selector: bool
     has_counter: bool
     has_row_id: bool
+    key_changes: str
     counts_only_hits: bool  # Its counter is not the program's, and only shows which rows are idle.
 
     @classmethod
@@ -97,6 +98,7 @@ class RowFormat:
             has_selector=table.selector is not None,
             has_counter=table.direct_counter is not None,
             counts_only_hits=is_added(table.direct_counter or ""),
+            key_changes=table.key_changes,
             has_row_id=table.direct_meter is not None and table.direct_meter.gives_row_id,
         )
 

@@ -145,6 +145,8 @@ class _Writer:
         for key, source_key, written_key in zip(table.keys, source_keys, written["key"], strict=True):
             if key != source_key:
                 written_key["is_prefix"] = True
+        if table.key_changes:
+            written["key_changes"] = table.key_changes
         if table.has_idle_timeouts:
             written["support_timeout"] = True
         if table.selector:

@@ -115,6 +115,7 @@ class PipelineReader:
             selector=self._selector(raw, profiles),
             direct_counter=self._direct_counter(raw),
             has_idle_timeouts=raw.support_timeout,
+            key_changes=raw.key_changes,
             direct_meter=self._direct_meter(raw.direct_meters),
         )
         if table.selector and (raw.entries or table.const_default):

@@ -185,6 +185,7 @@ class Table(Struct):
     selector: Calculation | None = None
     with_counters: bool = False
     support_timeout: bool = False
+    key_changes: str = ""
     direct_meters: Name | None = None
     source_info: SourceInfo | None = None
 
