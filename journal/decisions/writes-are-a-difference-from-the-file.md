@@ -55,4 +55,4 @@ On one core that the whole cluster shared, 460,000 rows followed a wider key and
 
 ## Left as it is
 
-A row's direct counter and buckets are named by its key, so both start again when the key changes.
+A row's direct counter and buckets are named by its key, so both start again when the key changes. The counter [was mended later](counts-follow-their-rows.md).
