@@ -68,3 +68,20 @@ def test_cells_outlast_the_machine_that_has_every_copy():
         cluster.fail_node(node, "kill", 2)
     cluster.wait(5)
     expect_no_shown_write_lost(cluster)
+
+
+def test_a_wave_does_not_leave_both_holders_on_one_machine():
+    cluster = Scenario(FABRIC)
+    build, others = cluster.build("a", "X", blocks=1), frozenset(f"{domain}-spine" for domain in "vxyz")
+    cluster.promises.propose(build)
+    cluster.acknowledge("a", build, cluster.propose("a", build, avoid=others))
+    cluster.settle()
+    build = cluster.build("b", "xy", blocks=6)
+    cluster.acknowledge("b", build, cluster.propose("b", build, avoid=frozenset(["u-spine", "v-spine"])))
+
+    def is_live() -> bool:
+        holders = cluster.leader.state.current("a").routing.holders["a:r0"]
+        assert len({HOMES[holder[0]] for holder in holders}) == 2
+        return bool(cluster.deployment("b").live_version)
+
+    cluster.until(is_live)

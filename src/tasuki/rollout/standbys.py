@@ -9,7 +9,7 @@ those cells need no reservation, and are in no placement's way.
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
-from tasuki.fabric import Reason
+from tasuki.fabric import Fabric, Reason
 from tasuki.place import Routing, register_blocks
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, State
@@ -65,7 +65,7 @@ def _outside_pipelines(generation: Generation, register: str) -> Iterator[str]:
 def lost_standbys(
     situation: Situation, old: Routing, new: Routing, claimed: Collection[str]
 ) -> tuple[Reason, ...]:
-    """List the registers that would be left with one holder, while it may help to wait or to claim less.
+    """List the registers whose holders one failure could newly take, while it may help to wait or claim less.
 
     It may help if a second switch with stages is claimed too, or is about to return. Otherwise the fabric has
     no room for a standby, and the change goes ahead.
@@ -73,9 +73,13 @@ def lost_standbys(
     switches, reasons = situation.fabric.switches, []
     away = {name for name in situation.reprogramming().union(claimed) if switches[name].model.stages}
     for register, holders in new.holders.items() if len(away) > 1 else ():
-        if len(holders) == 1 and len(old.holders.get(register, ())) > 1:
-            message = (
-                f"No other switch could keep the cells of {register} until those that are away have returned."
-            )
+        before = old.holders.get(register)
+        if before and _fatal_kinds(situation.fabric, holders) - _fatal_kinds(situation.fabric, before):
+            message = f"No safe switch could keep the cells of {register} until those that are away return."
             reasons.append(Reason("registers", message, subjects=(register,)))
     return tuple(reasons)
+
+
+def _fatal_kinds(fabric: Fabric, holders: Collection[str]) -> set[str]:
+    """Say which of a switch, a domain and a machine has all these holders."""
+    return {group.kind for group in fabric.risk_groups_of(holders) if group.nodes.issuperset(holders)}
