@@ -128,12 +128,14 @@ One that is *superseded in part* says at its top by what.
 - [A wider promise check](runs/a-wider-promise-check.md)
 - [Fabrics nobody had seen](runs/fabrics-nobody-had-seen.md)
 - [Faults aimed at flips and hand-overs](runs/faults-aimed-at-flips.md)
+- [Kestrel after the new register protocol](runs/kestrel-after-the-new-register-protocol.md)
 - [Kestrel under its real load](runs/line-rate.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
 - [No counts were shown for 14 s, and the machine was to blame](runs/a-check-on-a-suspended-machine.md)
 - [Results of 0.1.0 to 0.4.0](runs/results-of-0.1.0-to-0.4.0.md)
 - [The promise check on 0.3.0 and 0.4.0](runs/promise-checks-of-0.3.0-and-0.4.0.md)
+- [What fresh seeds found in terms and marks](runs/what-fresh-seeds-found-in-terms.md)
 - [What sixty thousand random splits found](runs/sixty-thousand-splits.md)
 - [What the promise check found](runs/what-the-promise-check-found.md)
 - [What the simulator found](runs/what-the-simulator-found.md)
