@@ -128,7 +128,7 @@ One that is *superseded in part* says at its top by what.
 - [A wider promise check](runs/a-wider-promise-check.md)
 - [Fabrics nobody had seen](runs/fabrics-nobody-had-seen.md)
 - [Faults aimed at flips and hand-overs](runs/faults-aimed-at-flips.md)
-- [Kestrel after the new register protocol](runs/kestrel-after-the-new-register-protocol.md)
+- [Kestrel after the registers' protocol was replaced](runs/kestrel-after-the-new-register-protocol.md)
 - [Kestrel under its real load](runs/line-rate.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
