@@ -86,7 +86,7 @@ def takes_the_flip_for_proof_that_a_switch_is_empty(patch):
     class Credulous(Leader):
         def heard(self, report):
             generations = {
-                number: replace(p, phase=Phase.CLOSED) if p.phase >= Phase.AWAKE else p
+                number: replace(p, phase=Phase.CLOSED) if p.phase >= Phase.SUPERSEDED else p
                 for number, p in report.generations.items()
             }
             return replace(report, generations=generations)
