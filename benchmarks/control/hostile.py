@@ -1,4 +1,4 @@
-"""A tenant that does the most harm that the default quotas allow, while `main_job.py` times the others."""
+"""A tenant that does the most harm that the default quotas allow, while `main_job` times the others."""
 
 import itertools
 import json

@@ -22,7 +22,8 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.main_job import describe_packets, prepare, quantile
+from benchmarks.main_job.summary import describe_packets, quantile
+from benchmarks.main_job.workloads import prepare
 from benchmarks.writes import probe
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
@@ -205,11 +206,10 @@ def main() -> None:
     parser.add_argument("--settle", type=float, default=0, help="seconds for first splits to be improved")
     parser.add_argument("--store", default="etcd")
     parser.add_argument("--state", type=Path, help="a new folder in which to keep the cluster's logs")
-    parser.set_defaults(reprogram_ms=None)
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     with tempfile.TemporaryDirectory() as scratch:
-        workload, fabric = prepare(options, Path(scratch))
+        workload, fabric = prepare(options.workload, Path(scratch), seed=options.seed)
         state = options.state or Path(scratch) / "state"
         with (
             running_cluster(fabric, state, store=options.store) as cluster,

@@ -24,7 +24,10 @@ ReprogramMs = Annotated[int, typer.Option(min=0, help="How long a switch is out 
 @app.command(rich_help_panel=PANEL)
 def workload(
     preset: Annotated[
-        str, typer.Argument(help="tiny, small, medium, mixed, wan, planted-clos, planted-wan or kestrel.")
+        str,
+        typer.Argument(
+            help="tiny, small, medium, mixed, wan, planted-clos, planted-wan, kestrel, crowd or giant."
+        ),
     ],
     out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],
     family: Annotated[

@@ -1,6 +1,7 @@
 """Runs a workload folder against a cluster's API, under checked traffic."""
 
 import itertools
+import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
@@ -75,6 +76,8 @@ class Exercise:
         # The generator numbers versions from 1, wherever the cluster's count stands.
         self._versions_before: dict[str, int] = {}
         self._drops_before: dict[str, Counter[str]] = {}
+        self._required: dict[str, int] = {}
+        self._requiring = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -125,21 +128,33 @@ class Exercise:
 
     def edit(self, traffic: Traffic, version: Version) -> EditOutcome:
         """Submits it and waits until it is live, telling the generator what is right at each step."""
+        started_s = time.monotonic()
+        number = self.submit(traffic, version)
+        acknowledged_s = time.monotonic() - started_s
+        live_s = None if number is None else self.wait_until_live(traffic, version.name, number) - started_s
+        return EditOutcome(version.path.stem, acknowledged_s, live_s)
+
+    def submit(self, traffic: Traffic, version: Version, *, at_s: float = 0) -> int | None:
+        """Submits it, no sooner than the monotonic time `at_s`. Returns its number, or None if refused."""
         name, before = version.name, self._versions_before.get(version.name, 0)
         position, body = self.client.deployment(name).version - before + 1, version.request()
-        if version.path.stem not in self.refused_edits:
+        is_acceptable = version.path.stem not in self.refused_edits
+        if is_acceptable:
             traffic.allow(name, position, version.vectors())
-        started = time.monotonic()
+        time.sleep(max(0, at_s - time.monotonic()))
         number = self._submit(name, body)
-        acknowledged_s = time.monotonic() - started
-        if number is None:
-            if version.path.stem not in self.refused_edits:
-                traffic.withdraw(name, position)
-            return EditOutcome(version.path.stem, acknowledged_s, None)
+        if number is None and is_acceptable:
+            traffic.withdraw(name, position)
+        return number
+
+    def wait_until_live(self, traffic: Traffic, name: str, number: int) -> float:
+        """Returns the monotonic time of the news. From then on, a packet of an older version is wrong."""
         self.client.wait_until_live(name, number)
-        live_s = time.monotonic() - started
-        traffic.require(name, number - before)
-        return EditOutcome(version.path.stem, acknowledged_s, live_s)
+        live_s = time.monotonic()
+        with self._requiring:
+            self._required[name] = number = max(number, self._required.get(name, 0))
+            traffic.require(name, number - self._versions_before.get(name, 0))
+        return live_s
 
     def _allow_every_edit(self, traffic: Traffic) -> None:
         positions = Counter(version.name for version in self.firsts)

@@ -19,6 +19,7 @@ from tasuki.control import ledger
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
+from tasuki.control.churn import Churn
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
 from tasuki.control.repeats import Compilations, KeptCompilations, SharedAnswers
@@ -140,6 +141,7 @@ class Leader:
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
+        self.churn = Churn()
         self._target_compiler = settings.target_compiler
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
@@ -386,6 +388,7 @@ class Leader:
         await self.term.commit(ledger.changes(before, after))
         self._post(reconciler.Saved())
         self.timings.note_change(before, after)
+        self.churn.note_change(before, after)
         new_serials = itertools.takewhile(lambda serial: serial > before.serial, reversed(after.events))
         for event in map(after.events.__getitem__, sorted(new_serials)):
             log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)

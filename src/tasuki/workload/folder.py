@@ -52,7 +52,7 @@ def write_workload(
 
 def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant]:
     count, (least, most) = preset.deployments, preset.tables
-    edits = _draw_edits(count, preset.edits, random)
+    edits = _draw_edits(count, preset, random)
     weights = [random.lognormvariate(0, 0.6) for _ in range(count)]
     return [
         Tenant(
@@ -66,10 +66,13 @@ def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant
     ]
 
 
-def _draw_edits(tenants: int, edits: int, random: Random) -> list[tuple[int, ...]]:
+def _draw_edits(tenants: int, preset: Preset, random: Random) -> list[tuple[int, ...]]:
     """Returns the places of each tenant's edits among all. They come in rounds, with one of every tenant."""
     rounds = (random.sample(range(tenants), tenants) for _ in itertools.count())
-    editors = list(itertools.islice(itertools.chain.from_iterable(rounds), edits))
+    editors = list(itertools.islice(itertools.chain.from_iterable(rounds), preset.edits))
+    if preset.busy_editors:
+        busy = random.sample(range(tenants), preset.busy_editors)
+        editors = [random.choice(busy) if random.random() < 0.5 else editor for editor in editors]
     return [tuple(place for place, editor in enumerate(editors, 1) if editor == n) for n in range(tenants)]
 
 
@@ -89,7 +92,7 @@ def _plant_tenants(
     planted = plant(fabric, planting, draw_chain, random)
     if not planted.deployments:
         raise InputError("No program of this family could be planted in the fabric.")
-    edits = _draw_edits(len(planted.deployments), preset.edits, random)
+    edits = _draw_edits(len(planted.deployments), preset, random)
     tenants = []
     for (chain, _), places in zip(planted.deployments, edits, strict=True):
         tenants.append(replace(drawn[chain.name], service=chain.service, edits=places))

@@ -25,10 +25,16 @@ class Preset:
     pps: float
     edits: int
     planting: Planting | None = None
+    busy_editors: int = 0
+    """So many tenants make half of the edits. With none, all take turns."""
 
 
 def _medium(_: Random) -> Fabric:
     return clos(pods=8, racks=5, planes=4, spines=4, model=_SLOW)
+
+
+def _kestrel(_: Random) -> Fabric:
+    return clos(pods=30, racks=16, planes=4, spines=30, model=_SLOW)
 
 
 def _planted(topology: Callable[[Random], Fabric]) -> Preset:
@@ -44,7 +50,9 @@ PRESETS: Mapping[str, Preset] = {
     "wan": Preset(lambda random: wan(30, random, model=_SLOW), 8, (50, 200), 100_000, 48),
     "planted-clos": _planted(lambda _: clos(pods=6, racks=4, planes=3, spines=3)),
     "planted-wan": _planted(lambda random: wan(36, random)),
-    "kestrel": Preset(
-        lambda _: clos(pods=30, racks=16, planes=4, spines=30, model=_SLOW), 60, (50, 400), 3_000_000, 360
+    "kestrel": Preset(_kestrel, 60, (50, 400), 3_000_000, 360),
+    "crowd": Preset(_kestrel, 600, (20, 40), 3_000_000, 1000, busy_editors=5),
+    "giant": Preset(
+        lambda _: clos(pods=100, racks=20, planes=8, spines=25, model=_SLOW), 240, (50, 400), 12_000_000, 360
     ),
 }

@@ -181,6 +181,7 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
         found += _own_metrics(context.server, leads=True)
         found += metrics.of_links(views.link_loads(context.situation))
         found += context.leader.timings.collect()
+        found += context.leader.churn.collect()
         found += metrics.of_fabric(
             await get_cluster(context), await list_switches(context), await list_maintenance(context)
         )
