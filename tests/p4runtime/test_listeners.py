@@ -243,6 +243,27 @@ def test_digests_on_a_switch_that_stays_dead_are_counted_at_its_death_and_only_o
     assert status_of(switch).lost_digests == {"digest_switch_failure": 3}
 
 
+def test_a_crash_before_any_report_of_its_digests_shows_as_a_gap_in_the_counts(own_cluster):
+    switch = own_cluster(entries=STRANGERS, copies=1, **externs.KEYS)
+    hosts = status_of(switch).hosts
+    assert status_of(switch).count_gaps == 0
+    findings(switch, externs.frame(5))
+    switch.rig.cluster.signal(signal.SIGKILL, *hosts)
+    eventually(lambda: status_of(switch).count_gaps == 1)
+
+
+def test_only_a_crash_of_the_cpu_ports_rack_can_hide_packet_ins(own_cluster):
+    switch = own_cluster()
+    client, hosts = switch.rig.client, status_of(switch).hosts
+    switch.rig.cluster.signal(signal.SIGKILL, *hosts)
+    eventually(
+        lambda: {each.switches for each in client.events() if each.kind == "restarted"} >= {*zip(hosts)}
+    )
+    assert status_of(switch).count_gaps == 0
+    switch.rig.cluster.signal(signal.SIGKILL, client.routes(switch.name).ports[0].endpoint)
+    eventually(lambda: status_of(switch).count_gaps == 1)
+
+
 def test_a_digest_that_is_turned_off_while_it_is_gathered_is_counted(new_switch):
     config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 5}
     named = {"digest_entries": [{"digest": "stranger_t", "config": config}]}

@@ -114,7 +114,7 @@ class Deployment(Document):
     stale_counts_s: float | None = None
     """The same age, but only if it is over the promised 5 s. It is set too if the age is unknown."""
     count_gaps: int = 0
-    """How often a restore may have left packets out of the counts for good. Nobody knows how many."""
+    """How often a crash or a restore has made the counts inexact for good. Nobody knows by how much."""
     register_losses: int
     """How often a failure may have cost register writes."""
     stranded: tuple[Reason, ...]

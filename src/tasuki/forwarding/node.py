@@ -244,7 +244,10 @@ class NodeReport:
     """Each that the node has cells of or votes for, also where it only keeps those."""
     queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
     queued_digests: Mapping[str, int] = field(default_factory=dict)
-    """By deployment, what waits for a controller: packet-ins at an endpoint, and digests at a switch."""
+    """By deployment, what waits for a controller: packet-ins at an endpoint, and digests at a switch.
+
+    Each deployment that can queue any here is listed, since a crash leaves a gap in its counts.
+    """
     still_idle: tuple[str, ...] = ()
     """On its way to the leader: the segments whose `idle_counters` are as in the stream's last report."""
 

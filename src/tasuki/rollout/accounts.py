@@ -14,7 +14,7 @@ from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Generation, State, Tally, Totals
+from tasuki.rollout.state import Event, Generation, State, Tally, Totals
 from tasuki.rollout.totals import add_to_totals, is_kept
 
 _OUTSIDE_THE_ROUTES = ("fabric_overload", "endpoint_overload", "host_unreachable", OVER_RATE, UNREAD)
@@ -40,7 +40,7 @@ def absorb(
         for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
         _count_lost_strays(state, node, tally.strays)
-        _count_lost_queues(state, tally)
+        _count_lost_queues(state, node, tally, now_s)
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
@@ -125,15 +125,18 @@ def book_dead_queues(situation: Situation) -> None:
     state = situation.state
     for node in sorted(situation.observed.dead):
         if (tally := state.tallies.get(node)) and (tally.queued_packet_ins or tally.queued_digests):
-            _count_lost_queues(state, tally)
+            _count_lost_queues(state, node, tally, situation.now_s)
             state.tallies[node] = replace(tally, queued_packet_ins={}, queued_digests={})
 
 
-def _count_lost_queues(state: State, tally: Tally) -> None:
-    """Count what waited for controllers on a node that is gone, as of its last report."""
+def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> None:
+    """Count what waited for controllers on a node that is gone. Only it knew of any since its report."""
     for reason, queued in ((UNREAD, tally.queued_packet_ins), (DIGEST_SWITCH_FAILURE, tally.queued_digests)):
         for deployment, waiting in queued.items():
-            add_to_totals(state, deployment, counts={reason: waiting})
+            if is_kept(state, deployment):
+                add_to_totals(state, deployment, counts={reason: waiting}, count_gaps=1)
+                message = f"The counts may lack packet-ins or digests that {node} took after its last report."
+                state.record(Event(now_s, "packets_lost", message, deployment=deployment))
 
 
 def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:
@@ -200,7 +203,7 @@ def retire_node(state: State, node: str, now_s: float) -> None:
     retire_pipeline(state, node, now_s)
     del state.tallies[node]
     _count_lost_strays(state, node, tally.strays)
-    _count_lost_queues(state, tally)
+    _count_lost_queues(state, node, tally, now_s)
     for deployment, counts in tally.counts.items():
         add_to_totals(state, deployment, counts=counts)
 

@@ -450,7 +450,7 @@ class Tally:
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
     queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
     queued_digests: Mapping[str, int] = field(default_factory=dict)
-    """By deployment, what waits here for a controller. It is lost if the node restarts."""
+    """What waits here for a controller, by each deployment that can queue any. A restart loses it."""
     stand_ins: Mapping[int, int] = field(default_factory=dict)
     """By each of its generations that a restore has ended, the empty generation that stands for it."""
 
@@ -463,8 +463,9 @@ class Tallies(IndexedTable[str, Tally]):
         """By deployment, the nodes on which packet-ins or digests wait for its controllers."""
         found: dict[str, dict[str, Tally]] = {}
         for node, tally in self.items():
-            for deployment in tally.queued_packet_ins or tally.queued_digests:
-                found.setdefault(deployment, {})[node] = tally
+            for deployment, waiting in (tally.queued_packet_ins or tally.queued_digests).items():
+                if waiting:
+                    found.setdefault(deployment, {})[node] = tally
         return found
 
 

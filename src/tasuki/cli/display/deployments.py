@@ -127,7 +127,7 @@ def _soundness(counts: api.Deployment | api.Drops) -> str:
     age = "of unknown age" if counts.counts_age_s is None else f"up to {_age(counts)} old"
     if not counts.count_gaps:
         return age
-    return f"{age}, and may lack an unknown number of packets after {counted(counts.count_gaps, 'restore')}"
+    return f"{age}, and inexact: crashes or restores have left {counted(counts.count_gaps, 'gap')}"
 
 
 def _version(shown: api.Deployment) -> str:

@@ -48,7 +48,7 @@ _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] =
     "packets_replicated": ("Packets that multicast and cloning added.", lambda d: d.replicated),
     "packets_delivered": ("Packets that left by a port.", lambda d: d.delivered),
     "count_gaps": (
-        "Restores that may have left an unknown number of packets uncounted.",
+        "Crashes and restores that may have left an unknown number of packets or digests uncounted.",
         lambda d: d.count_gaps,
     ),
     "register_losses": ("Failures that may have cost register writes.", lambda d: d.register_losses),

@@ -46,6 +46,10 @@ class DigestCollector:
         if self._sources:
             self._poll()
 
+    def deployments(self) -> set[str]:
+        """Return those that can make a digest here."""
+        return {source.deployment for source in self._sources.values()}
+
     def close(self) -> None:
         if self._next_poll:
             self._next_poll.cancel()

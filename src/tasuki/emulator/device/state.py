@@ -145,9 +145,20 @@ class Device:
             strays=self.node.strays(),
             former_users=self.node.former_users(),
             registers=self.node.holdings(),
-            queued_packet_ins={} if self._model else self.node.cpu_ports.queued(),
-            queued_digests=self.node.cpu_ports.queued() if self._model else {},
+            queued_packet_ins={} if self._model else self._queued(),
+            queued_digests=self._queued() if self._model else {},
         )
+
+    def _queued(self) -> dict[str, int]:
+        """List each queue that may fill before the next report, even if it is empty now."""
+        with_a_cpu_port = {
+            routes.deployment
+            for routes in self.routes.values()
+            for port in routes.ports
+            if port.is_cpu and port.endpoint == self.name
+        }
+        fed = () if self.node.has_left else with_a_cpu_port | self._digests.deployments()
+        return dict.fromkeys(fed, 0) | self.node.cpu_ports.queued()
 
     def _progress(self) -> dict[int, Progress]:
         """A generation is not ready for traffic while it awaits machine code."""

@@ -181,6 +181,6 @@ export function factsOfCounts(deployments) {
   return [
     lostDigests > 0 && ["Lost digests", number(lostDigests), "bad"],
     age,
-    hasGaps && ["Lost in a restore", "unknown", "bad"],
+    hasGaps && ["Uncounted after a crash or restore", "unknown", "bad"],
   ].filter(Boolean);
 }
