@@ -56,10 +56,10 @@ def disturb(cluster: Cluster, rng: random.Random, *, drain: bool) -> None:
     switches = cluster.network.switches
     killed = rng.sample(switches, max(1, round(KILLED_SHARE * len(switches))))
     for name in killed:
-        cluster.kill(name)
+        cluster.nodes.kill(name)
     cluster.wait(OUTAGE_S)
     for name in killed:
-        cluster.start(name)
+        cluster.nodes.start(name)
     cluster.wait(OUTAGE_S)
     if drain:
         drained = tuple(rng.sample(switches, round(DRAINED_SHARE * len(switches))))
@@ -94,8 +94,8 @@ def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
         f" bytes {sum(c.metadata_bytes for c in chains)} ({sum(c.metadata_bytes for c in scratch)}),"
         f" worst {max(c.metadata_bytes for c in chains)};"
         f" hops {fmean(hops):.2f}, by traffic {fmean(hops, pps):.2f};"
-        f" reprogrammings {cluster.reprogrammings}, detours {cluster.detours},"
-        f" moves for shorter routes {cluster.shortenings}"
+        f" reprogrammings {cluster.nodes.reprogrammings}, detours {cluster.counts['detours']},"
+        f" moves for shorter routes {cluster.counts['shortenings']}"
     )
 
 
@@ -112,7 +112,7 @@ def replay(cluster: Cluster, found: Sequence[Sequence[Turn]], rounds: int, rng: 
             cluster.wait(GAP_S)
             if turn.improved:
                 cluster.rearrange(turn.improved)
-                cluster.settle()
+                cluster.wait(GAP_S)
         if number % max(1, rounds // ROWS) == 0:
             print(f"{edits:5} edits, {refused} refused; {describe(cluster, fresh)}", flush=True)
         disturb(cluster, rng, drain=number % ROUNDS_BETWEEN_DRAINS == ROUNDS_BETWEEN_DRAINS - 1)

@@ -1,22 +1,40 @@
-"""The real reconciler, over nodes that do at once what they are told and carry no packets."""
+"""The real reconciler over instant nodes, on one core, with the clock of a machine that has cores to spare.
 
-from collections import deque
-from collections.abc import Callable
-from dataclasses import replace
+The leader's processor time moves the clock. A worker's job runs at once, on a mirror as in a real worker, and
+its outcome arrives after the processor time that it took. So jobs overlap as if each had a core.
+"""
+
+import heapq
+import pickle
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
+from multiprocessing.reduction import ForkingPickler
 
+from benchmarks.creep.nodes import InstantNodes
+from tasuki.control import ledger
+from tasuki.control.mirrors import Mirror, Sent
+from tasuki.control.workers import MOST_ROUTERS
 from tasuki.fabric import Fabric, Reason, Refusal
-from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
+from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.place import Network, Placement
 from tasuki.rollout import (
+    DEFAULT_POLICY,
     Build,
     Caller,
     Compiled,
     CompileJob,
     Observer,
+    Policy,
     Receipt,
     Reconciler,
+    RouteBatch,
     Situation,
+    SituationJob,
     State,
     Submission,
     intent,
@@ -24,41 +42,56 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.admission import place_job
 
+SAVE_S = 0.009
+"""What a commit to etcd takes."""
+ROUND_TRIP_S = 0.01
+"""From the leader to a node, and back."""
+
+
+@dataclass
+class _Worker:
+    mirror: Mirror
+    sent: Sent = field(default_factory=Sent)
+    free_s: float = 0.0
+
 
 class Cluster:
-    """Its clock moves only when nothing else does."""
+    """`spent_s` has the processor time of the leader and of each kind of worker. `counts` has their work."""
 
-    def __init__(self, fabric: Fabric) -> None:
+    def __init__(self, fabric: Fabric, policy: Policy = DEFAULT_POLICY) -> None:
         self.network, self.now_s = Network(fabric), 100.0
-        self.reprogrammings = self.detours = self.shortenings = 0
-        self._reconciler = Reconciler(self.network, State(), self.now_s, epoch=0, splitters=1)
+        self.spent_s: dict[str, float] = defaultdict(float)
+        self.counts = Counter[str]()
+        self.nodes = InstantNodes(fabric, self.later, self._hear)
+        self._reconciler = Reconciler(self.network, State(), self.now_s, epoch=0, splitters=1, policy=policy)
         self._observer = Observer(fabric.neighbours)
         self._serials = count(1)
-        self._inbox: deque[reconciler.Input] = deque()
+        self._agenda: list[tuple[float, int, Callable[[], None]]] = []
+        self._inbox: list[reconciler.Input] = []
+        self._is_woken = False
+        self._workers: dict[str, list[_Worker]] = defaultdict(list)
         self._submitted: dict[int, Build] = {}
-        self._answers: dict[int, object] = {}
-        self._reports: dict[str, NodeReport] = {}
-        self._loading: list[str] = []
+        self.answers: dict[int, object] = {}
         for name in fabric.neighbours:
-            self.start(name)
-        self.settle()
+            self.nodes.start(name)
+        self.wait(policy.tick_s)
 
     @property
     def state(self) -> State:
         return self._reconciler.state
 
-    def start(self, name: str) -> None:
-        self._report(name, NodeReport(f"boot {next(self._serials)}", 0))
+    # Asking
 
-    def kill(self, name: str) -> None:
-        del self._reports[name]
-        self._observer.hear(name, None, self.now_s)
-
-    def submit(self, build: Build) -> bool:
+    def begin_edit(self, build: Build) -> int:
+        """Submit a version, and return the ticket of its answer."""
         name, ticket = build.chain.name, next(self._serials)
         self._submitted[ticket] = build
-        submission = Submission(name, build.chain.service, "", Caller("tenant"), name)
-        return isinstance(self._ask(ticket, reconciler.Submit(submission)), Receipt)
+        submission = Submission(name, build.chain.service, "", Caller("tenant"), name, arrived_s=self.now_s)
+        self._post(reconciler.Asked(ticket, reconciler.Submit(submission)))
+        return ticket
+
+    def submit(self, build: Build) -> bool:
+        return isinstance(self._answer(self.begin_edit(build)), Receipt)
 
     def rearrange(self, build: Build) -> bool:
         name = build.chain.name
@@ -69,86 +102,129 @@ class Cluster:
         )
 
     def change(self, decide: Callable[[Situation], State | Refusal]) -> object:
-        return self._ask(next(self._serials), reconciler.Change(decide))
+        self._post(reconciler.Asked(ticket := next(self._serials), reconciler.Change(decide)))
+        return self._answer(ticket)
+
+    def _answer(self, ticket: int) -> object:
+        self.run_until(lambda: ticket in self.answers)
+        return self.answers.pop(ticket)
+
+    # The clock
+
+    def later(self, delay_s: float, call: Callable[[], None]) -> None:
+        heapq.heappush(self._agenda, (self.now_s + delay_s, next(self._serials), call))
 
     def wait(self, seconds: float) -> None:
-        self.settle()
-        self.now_s += seconds
-        self.settle()
+        end_s = self.now_s + seconds
+        self.run_until(lambda: self.now_s >= end_s)
 
-    def settle(self) -> None:
-        """Switches finish loading only once nothing else moves."""
-        while True:
-            before = self.state
-            self.now_s += self._reconciler.policy.tick_s
-            self._work()
-            if self.state.changed_tables(before):
-                continue
-            if not self._loading:
-                return
-            while self._loading:
-                self._report(name := self._loading.pop(), replace(self._reports[name], reprogramming=False))
+    def run_until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            with self._as_leader():
+                tick_s = self._reconciler.next_tick_s
+            if not self._is_woken:
+                self.now_s = max(self.now_s, min(tick_s, self._agenda[0][0]) if self._agenda else tick_s)
+            while self._agenda and self._agenda[0][0] <= self.now_s:
+                heapq.heappop(self._agenda)[2]()
+            if self._is_woken or self.now_s >= tick_s:
+                self._turn()
 
-    def _ask(self, ticket: int, request: reconciler.Request) -> object:
-        self._inbox.append(reconciler.Asked(ticket, request))
-        self._work()
-        while ticket not in self._answers:
-            self.settle()
-        return self._answers.pop(ticket)
+    @contextmanager
+    def _as_leader(self) -> Iterator[None]:
+        began_s = time.thread_time()
+        yield
+        took_s = time.thread_time() - began_s
+        self.spent_s["leader"] += took_s
+        self.now_s += took_s
 
-    def _work(self) -> None:
-        while True:
-            self._inbox += [reconciler.Reported(self._observer.observed()), reconciler.Tick()]
-            while self._inbox:
-                for output in self._reconciler.handle(self._inbox.popleft(), self.now_s):
-                    self._carry_out(output)
-            if self._reconciler.next_tick_s > self.now_s:
-                return
+    # The leader's shell
+
+    def _post(self, event: reconciler.Input) -> None:
+        self._inbox.append(event)
+        self._is_woken = True
+
+    def _hear(self, name: str, report: NodeReport | None) -> None:
+        with self._as_leader():
+            self._is_woken |= self._observer.hear(name, report, self.now_s)
+
+    def _turn(self) -> None:
+        events, self._inbox, self._is_woken = self._inbox, [], False
+        with self._as_leader():
+            events += [reconciler.Reported(self._observer.observed()), reconciler.Tick()]
+        for event in events:
+            with self._as_leader():
+                outputs = self._reconciler.handle(event, self.now_s)
+            for output in outputs:
+                self._carry_out(output)
 
     def _carry_out(self, output: reconciler.Output) -> None:
         match output:
             case reconciler.Save(before, after):
-                events = [event for serial, event in after.events.items() if serial > before.serial]
-                self.detours += sum(event.kind == "detoured" for event in events)
-                self.shortenings += sum("so that routes take" in event.message for event in events)
-                self._inbox.append(reconciler.Saved())
+                self._save(before, after)
             case reconciler.SaveBlobs(ticket):
-                self._inbox.append(reconciler.Done(ticket, None))
-            case reconciler.Solve(ticket, CompileJob()):
-                build = self._submitted.pop(ticket, None)
-                no_other = Refusal((Reason("unsupported", "Splits are made beforehand.", proven=True),))
-                self._inbox.append(reconciler.Done(ticket, Compiled(build, {}) if build else no_other))
+                self.later(SAVE_S, partial(self._post, reconciler.BlobsSaved(ticket)))
             case reconciler.Solve(ticket, job):
-                self._inbox.append(reconciler.Done(ticket, job.run(self.network)))
+                outcome, took_s = self._solve(ticket, job)
+                self.later(took_s, partial(self._post, reconciler.Done(ticket, outcome)))
             case reconciler.Send(configs):
-                for name in configs.keys() & self._reports.keys():
-                    self._obey(name, configs[name])
+                self.counts["configs"] += len(configs)
+                self.later(ROUND_TRIP_S, partial(self._deliver, configs, self.state))
             case reconciler.Answer(ticket, outcome) if ticket > 0:
-                self._answers[ticket] = outcome
+                self.answers[ticket] = outcome
+            case reconciler.Planned():
+                self.counts["steps"] += 1
             case reconciler.Fault(error):
                 raise error
 
-    def _obey(self, name: str, config: NodeConfig) -> None:
-        last, progress = self._reports[name], {}
-        pipeline = config.reprogram.number if config.reprogram else last.pipeline
-        if pipeline != last.pipeline:
-            self.reprogrammings += 1
-            self._loading.append(name)
-        for routes in config.routes:
-            commits = config.commits[routes.deployment]
-            if routes.generation not in commits:
-                progress[routes.generation] = Progress(Phase.READY)
-            elif routes.generation in last.generations and pipeline == last.pipeline:
-                lasting = self.state.generations[routes.generation].routing.lasting
-                is_open = routes.generation == commits[-1] and name in lasting
-                progress[routes.generation] = Progress(Phase.AWAKE if is_open else Phase.CLOSED)
-        self._report(
-            name,
-            NodeReport(
-                last.boot, 0, pipeline=pipeline, reprogramming=name in self._loading, generations=progress
-            ),
-        )
+    def _save(self, before: State, after: State) -> None:
+        with self._as_leader():
+            changes = ledger.changes(before, after)
+        self.counts.update(saves=1, saved_bytes=sum(map(len, filter(None, changes.values()))))
+        for event in filter(None, map(after.events.get, range(before.serial + 1, after.serial + 1))):
+            self.counts["detours"] += event.kind == "detoured"
+            self.counts["shortenings"] += "so that routes take" in event.message
+        self.later(SAVE_S, partial(self._post, reconciler.Saved()))
 
-    def _report(self, name: str, report: NodeReport) -> None:
-        self._reports[name] = report
-        self._observer.hear(name, report, self.now_s)
+    def _deliver(self, configs: Mapping[str, NodeConfig], state: State) -> None:
+        for name, config in configs.items():
+            self.nodes.obey(name, config, state)
+
+    # Workers
+
+    def _solve(self, ticket: int, job: reconciler.Job) -> tuple[object, float]:
+        """Return a job's outcome, and after how long that comes."""
+        match job:
+            case CompileJob():
+                build = self._submitted.pop(ticket, None)
+                no_other = Refusal((Reason("unsupported", "Splits are made beforehand.", proven=True),))
+                return Compiled(build, {}) if build else no_other, 0.0
+            case RouteBatch(charges, jobs):
+                shares = [RouteBatch(charges, jobs[index::MOST_ROUTERS]) for index in range(MOST_ROUTERS)]
+                done = [self._work("routers", share) for share in shares if share.jobs]
+                routings = {name: routing for answer, _ in done for name, routing in answer.items()}
+                return routings, max(took_s for _, took_s in done)
+        return self._work("placers", job)
+
+    def _work(self, kind: str, job: reconciler.Job) -> tuple[object, float]:
+        worker = self._take_worker(kind)
+        with self._as_leader():
+            is_mirrored = isinstance(job, SituationJob)
+            request = ForkingPickler.dumps(
+                (worker.sent.update_to(job.outline), job.work) if is_mirrored else job
+            )
+        began_s, sent = time.thread_time(), pickle.loads(request)
+        outcome = sent[1](worker.mirror.after(sent[0])) if is_mirrored else sent.run(self.network)
+        reply, took_s = ForkingPickler.dumps(outcome), time.thread_time() - began_s
+        self.spent_s[kind] += took_s
+        self.counts[f"jobs of {kind}"] += 1
+        worker.free_s = max(worker.free_s, self.now_s) + took_s
+        with self._as_leader():
+            return pickle.loads(reply), worker.free_s - self.now_s
+
+    def _take_worker(self, kind: str) -> _Worker:
+        pool = self._workers[kind]
+        if idle := [each for each in pool if each.free_s <= self.now_s]:
+            return max(idle, key=lambda each: each.free_s)
+        if len(pool) < MOST_ROUTERS:
+            pool.append(_Worker(Mirror(self.network)))
+        return min(pool, key=lambda each: each.free_s)

@@ -1,0 +1,83 @@
+"""Nodes that do what they are told at no cost, and carry no packets. Only reprogramming takes its time."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from functools import partial
+from itertools import count
+
+from tasuki.fabric import Fabric
+from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
+from tasuki.forwarding.terms import Holding, Standing, Vote
+from tasuki.rollout import State
+from tasuki.rollout.state import Generation
+
+Later = Callable[[float, Callable[[], None]], None]
+
+
+class InstantNodes:
+    """`later` calls a function after a delay. `report` tells the leader of a node, or that it is gone."""
+
+    def __init__(
+        self, fabric: Fabric, later: Later, report: Callable[[str, NodeReport | None], None]
+    ) -> None:
+        self.reprogrammings = 0
+        self._fabric, self._later, self._report = fabric, later, report
+        self._reports: dict[str, NodeReport] = {}
+        self._boots = count(1)
+
+    def start(self, name: str) -> None:
+        self._say(name, NodeReport(f"boot {next(self._boots)}", 0))
+
+    def kill(self, name: str) -> None:
+        del self._reports[name]
+        self._report(name, None)
+
+    def obey(self, name: str, config: NodeConfig, state: State) -> None:
+        """`state` is the one that the config came from. It stands in for what neighbours would tell."""
+        last = self._reports.get(name)
+        if last is None or last.boot != config.boot:
+            return
+        if config.reprogram and config.reprogram.number != last.pipeline:
+            last = NodeReport(last.boot, last.sequence, pipeline=config.reprogram.number, reprogramming=True)
+            self.reprogrammings += 1
+            outage_s = self._fabric.switches[name].model.reprogram_ms / 1000
+            self._later(outage_s, partial(self._finish_loading, name))
+        progress = {}
+        for routes in config.routes:
+            commits, routing = config.commits[routes.deployment], state.generations[routes.generation].routing
+            held = frozenset(register for register, holders in routing.holders.items() if name in holders)
+            if routes.generation not in commits:
+                progress[routes.generation] = Progress(Phase.INSTALLED if last.reprogramming else Phase.READY)
+            elif routes.generation in last.generations:
+                is_open = routes.generation == commits[-1] and name in routing.lasting
+                progress[routes.generation] = Progress(
+                    Phase.AWAKE if is_open else Phase.CLOSED, confirmed=held
+                )
+        kept = {each: last.registers[each] for each in config.kept_registers & last.registers.keys()}
+        registers = _holdings(name, map(state.generations.__getitem__, progress), kept)
+        report = replace(last, generations=progress, registers=registers)
+        if report != self._reports[name]:
+            self._say(name, replace(report, revision=config.revision))
+
+    def _finish_loading(self, name: str) -> None:
+        if last := self._reports.get(name):
+            ready = dict.fromkeys(last.generations, Progress(Phase.READY))
+            self._say(name, replace(last, reprogramming=False, generations=ready))
+
+    def _say(self, name: str, report: NodeReport) -> None:
+        self._reports[name] = replace(report, sequence=report.sequence + 1)
+        self._report(name, self._reports[name])
+
+
+def _holdings(name: str, generations: Iterable[Generation], kept: dict[str, Holding]) -> dict[str, Holding]:
+    holdings = dict(kept)
+    for generation in generations:
+        number, routing = generation.number, generation.routing
+        for register, holders in routing.holders.items():
+            known = holdings.get(register, Holding())
+            if name in holders:
+                standings = {**known.standings, number: Standing(is_running=name == holders[0])}
+                holdings[register] = replace(known, cells_of=number, standings=standings)
+            elif name == routing.arbiters.get(register):
+                holdings[register] = replace(known, votes={**known.votes, number: Vote()})
+    return holdings
