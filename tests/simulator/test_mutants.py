@@ -8,7 +8,12 @@ from tasuki.control.domain.assignments import Assignments
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Phase
 from tasuki.place import Occupancy
-from tasuki.rollout import Deployment, admission, intent, reconciler, rehearsal, routes
+from tasuki.rollout import AdminState, Deployment, admission, intent, reconciler, rehearsal, routes
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_partitions import idle
+from tests.rollout.test_tight_links import slow_down
 from tests.simulator.control import Leader
 from tests.simulator.promises import (
     ALL_OR_NOTHING,
@@ -114,7 +119,6 @@ def acknowledges_without_a_rehearsal(patch):
         (swaps_entries_in_place, "roomy", ONE_VERSION),
         (has_no_gate, "roomy", WITHIN_LIMITS),
         (keeps_half_of_a_refusal, "roomy", ALL_OR_NOTHING),
-        (takes_the_flip_for_proof_that_a_switch_is_empty, "roomy", NO_DROPS),
         (heeds_a_replaced_controller, "roomy", NO_DROPS),
         (lets_a_drain_overload_links, "tight", NO_DROPS),
         (acknowledges_without_a_rehearsal, "tight", PROGRESS),
@@ -129,3 +133,27 @@ def test_a_broken_leader_is_caught(mutate, kind, promise, monkeypatch):
 
     mutate(monkeypatch)
     assert any(broken_promise(seed) == promise for seed in range(0, 200, 2))
+
+
+def power_cycle_a_drained_switch_behind_a_queue() -> None:
+    cluster = Scenario(fabric("wh9 hm9 me9 hd9 df9 fe9", "h", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", copies=1)
+    slow_down(cluster, "h", "m")
+    for _ in range(15):
+        send_across(cluster, 1)
+        idle(cluster, cluster.tick_s)
+    cluster.send_packets = lambda: None
+    cluster.change(intent.request_maintenance, "m", ("m",), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state("m") is AdminState.DRAINED)
+    cluster.wiring.kill("m")
+    cluster.wiring.start("m")
+    cluster.expect_nothing_lost()
+
+
+def test_a_leader_that_takes_the_flip_for_proof_that_a_switch_is_empty_is_caught(monkeypatch):
+    """Random worlds seldom have packets queued before a switch that is being drained."""
+    power_cycle_a_drained_switch_behind_a_queue()
+    takes_the_flip_for_proof_that_a_switch_is_empty(monkeypatch)
+    with pytest.raises(BrokenPromiseError) as caught:
+        power_cycle_a_drained_switch_behind_a_queue()
+    assert caught.value.promise == NO_DROPS
