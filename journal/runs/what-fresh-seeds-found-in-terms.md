@@ -23,8 +23,17 @@ Each mended bug has a scenario that is built by hand, and that fails without the
 
 ## The model of one switch
 
-`python -m tests.p4runtime.one_switch --steps 2000`, with faults, at 17163bac: 24 of the seeds 901,000, 902,000 and so on to 926,000 agreed at every step. Two did not, and are **open**.
-Each stopped at a count in an acknowledgement, before the rows were compared. It is not known whether the model or the cluster is wrong.
+`python -m tests.p4runtime.one_switch --steps 2000`, with faults, at 17163bac: 24 of the seeds 901,000, 902,000 and so on to 926,000 agreed at every step. Two did not, and are **mended**.
 
-- 911,000: `discarded_rows` was 2, and the model's 3. One written row was equal to its file's, and an undo had brought it back across a change of the key's width.
-- 922,000: `restored_rows` was 0, and the model's 1. A deleted clone session was set aside by an edit with `keep_entries: true`, which was undone.
+| seed | what differed | who was wrong |
+|---|---|---|
+| 911,000, step 618 | `discarded_rows` was 2, and the model's 3. The rows agreed. | The model, and the cluster's full merge with it. Both set aside an inserted ternary row that a file gave alike, although its rank kept it a write. A later undo could then bring it back after it was deleted. The short cut for unchanged tables set nothing aside, which was right. |
+| 922,000, step 887 | `restored_rows` was 0, and the model's 1. The cluster had a session that had been deleted. | The cluster. A controller had moved the clone from egress to ingress. The short cut looked for the last file's sessions in the ingress table, found none, and took the file to be unchanged. A plain edit that removed the session was ignored likewise. |
+
+Both broke one rule: **the short cut must give what the full merge gives.** It is now taken only where both files give their versions the same rows, and one
+function says what a write is, both for finding writes and for setting them aside. The first guess, that the key's width mattered in 911,000, was wrong.
+
+A cluster shows such a fault only if a later undo happens to bring it out. So the model was also held against `merge` alone, comparing rows, their orders and what is
+set aside after each edit. That makes about 300 steps a second on a core, where a cluster makes four. Before the fix, 21 of 100 runs of 100 steps disagreed, and after it none of 1,500 fresh ones.
+It showed a third breach: a row that was deleted and inserted again, in a table with no priorities, lost its order in the full merge only.
+Reading the short cut showed a fourth: a file's row that had no place in a controller's program came back with that file only if some other row had changed.

@@ -162,6 +162,10 @@ class Change:
                 table == SESSIONS and version.shape.clones and not latest.shape.clones
             )
             rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
+        elif self.keeps is None:
+            for key, row in latest.tables[table].items():
+                if row.order >= FIRST_INSERTED and not (key in writes or self._file_has_changed(table, key)):
+                    rows[key] = rows[key]._replace(order=row.order)
         for key, row in on_top.items():
             gives_way = self.keeps is False or (
                 self.keeps is None and not is_undo and self._file_has_changed(table, key)
@@ -181,11 +185,11 @@ class Change:
         self._bring_back(table, rows, set(followed))
         version.tables[table] = rows if self.keeps else self._ranked(table, rows)
 
-        aside = {}
+        aside, still_written = {}, version.writes(table)
         for key, row in writes.items():
             stays = does(followed[key]) == does(rows.get(key)) if key in followed else row is None
             self.discarded += not stays
-            if not stays or key not in followed or does(followed[key]) == does(file.get(key)):
+            if not stays or key not in followed or key not in still_written:
                 aside[key] = row
         return aside
 

@@ -13,8 +13,8 @@ from tests.p4runtime.test_one_switch import TO_HOST, adding
 from tests.p4runtime.test_replication import copying, group, session
 from tests.support import externs
 from tests.support.externs import GREEN, RED, bursts, host
-from tests.support.p4runtime import IDS, INSERT, MODIFY, PROGRAM, Set, action, document, exact, frame
-from tests.support.programs.lab import Met, Shape, route, rule
+from tests.support.p4runtime import DELETE, IDS, INSERT, MODIFY, PROGRAM, Set, action, document, exact, frame
+from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, OLD_RULE, Met, Shape, route, rule
 
 PLAIN = Shape()
 
@@ -56,6 +56,11 @@ def special_kinds(*members: int) -> dict:
     return {"value_set_entries": [{"value_set": "Parse.special_kinds", "members": members}]}
 
 
+def reconcile(controller, shape: Shape) -> None:
+    program = json.dumps(shape.program()).encode()
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4info=None, p4_device_config=program)
+
+
 def test_a_file_changes_only_the_rows_that_it_has_changed(new_switch):
     switch = new_switch(**PLAIN.keys(route(1, 11), route(2, 22), route(3, 33), route(4, 44)))
     write(switch, modify=[route(1, 12), route(2, 23)], delete=[route(3)], insert=[route(5, 55)])
@@ -83,6 +88,49 @@ def test_an_undo_brings_no_row_back_that_was_deleted_after_the_edit(new_switch):
     write(switch, delete=[route(1)])
     undo(switch, 1)
     assert met(switch, 1).route == 0
+
+
+def test_an_undo_brings_no_deleted_rule_back_for_a_file_having_given_it_alike(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 7)])
+    switch.deploy(**PLAIN.keys(rule(1, 7), keep_entries=True))
+    switch.deploy(**PLAIN.keys(keep_entries=True))
+    write(switch, delete=[rule(1)])
+    assert (undo(switch, 1).restored_rows, met(switch, 1).rule) == (0, 0)
+
+
+@pytest.mark.parametrize("others", [(), (route(2, 22),)], ids=["the same file", "another row"])
+def test_a_row_that_was_inserted_again_keeps_its_order_whatever_else_a_file_changes(new_switch, others):
+    switch = new_switch(**PLAIN.keys(route(1, 11), route(3, 33)))
+    write(switch, delete=[route(1)])
+    write(switch, insert=[route(1, 11)])
+    switch.deploy(**PLAIN.keys(route(1, 11), route(3, 33), *others))
+    reconcile(switch.primary(), Shape(has_second_key=True))
+    assert switch.rig.client.entries(switch.name).table_entries[-1]["match"]["a"] == 1
+
+
+@pytest.mark.parametrize("others", [(), (rule(2, 8),)], ids=["the same file", "another row"])
+def test_an_action_that_comes_back_has_the_files_rows_whatever_else_the_file_changes(new_switch, others):
+    switch = new_switch(**PLAIN.keys(rule(1, OLD_RULE)))
+    write(switch, delete=[rule(1)])
+    reconcile(switch.primary(), Shape(has_old_rule=False))
+    switch.deploy(**PLAIN.keys(rule(1, OLD_RULE), *others))
+    assert met(switch, 1).rule == OLD_RULE
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_files_session_is_known_after_a_controller_has_moved_the_clone(new_switch, is_deleted):
+    sessions = {"clone_session_entries": [{"clone_session_id": 1, "replicas": [{"egress_port": 2}]}]}
+    switch = new_switch(**Shape(clones=(EGRESS_CLONE,)).keys(entries=sessions))
+    controller, moved = switch.primary(), Shape(clones=(INGRESS_CLONE,))
+    reconcile(controller, moved)
+    if is_deleted:
+        assert controller.write((DELETE, session(1))) == ["OK"]
+        switch.deploy(**moved.keys(keep_entries=True))
+        assert (undo(switch, 1).restored_rows, controller.read(session(0))) == (1, [])
+    else:
+        switch.deploy(**moved.keys())
+        assert controller.read(session(0)) == []
 
 
 def test_a_write_during_a_pause_reaches_the_narrower_version_that_serves(new_switch):

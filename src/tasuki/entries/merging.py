@@ -167,6 +167,7 @@ class _Merge:
         return self._merged.cut_off.isdisjoint(sources) and all(map(self._follower.changes_nothing, old))
 
     def _has_the_same_file(self, space: Space) -> bool:
+        """Say whether the new file gives the new version just the rows that the last file gave the latest."""
         edit, spaces = self._edit, item_spaces(self._schema, space)
         if any(space in each.writes for each in edit.undone):
             return False
@@ -174,12 +175,10 @@ class _Merge:
             return False
         if not self._schema.is_writable(space):  # Const entries are the program's.
             return all(edit.given.base.get(each) == self._latest.base.get(each) for each in spaces)
-        if edit.file is edit.last_file:
+        if edit.file is edit.last_file and _follows_unchanged(self._schema, self._origin, space):
             return True
-        last, new = edit.last_file.schema, edit.file.schema
-        has_the_same_shape = all(new.allows_all_of(last, each) for each in spaces if last.capacity(each))
-        is_the_same = all(edit.last_file.base.get(each) == edit.file.base.get(each) for each in spaces)
-        return has_the_same_shape and is_the_same
+        before = _unconverted_items(edit.last_file, self._origin, space)
+        return before is not None and before == _unconverted_items(edit.file, self._schema, space)
 
     def _keep_as_it_is(self, space: Space) -> None:
         kept = item_spaces(self._origin, space)
@@ -207,6 +206,8 @@ class _Merge:
             layer = writes | present if self._origin.is_writable(space) else writes
         else:
             rows, layer = dict(file), writes
+        if edit.mode in (Mode.MERGE, Mode.UNDO):
+            yield from self._keep_insertion_orders(space, rows, present, before, file)
         if self._has_const_rows(space):
             given = yield from rows_in(edit.given.base, self._schema, space)
             self._const_rows[space] = {key: row for key, row in given.items() if self._is_const(space, key)}
@@ -320,6 +321,20 @@ class _Merge:
             return key in before
         return not are_alike(row, file.get(new_key))
 
+    def _keep_insertion_orders(
+        self, space: Space, rows: Rows, present: Rows, before: Rows, file: Rows
+    ) -> Steps[None]:
+        """An inserted row that both files give alike keeps its order, as in a space that stays as it is."""
+        for key, given in before.items():
+            if self._step.is_full_after(None):
+                yield
+            row = present.get(key)
+            if row is None or row.order < FIRST_WRITTEN_ORDER or not are_alike(row, given):
+                continue
+            if not self._file_has_changed(space, key, before, file):
+                new_key = self._follower.key(space, key, file)
+                rows[new_key] = replace(rows[new_key], order=row.order)
+
     def _put_on_top(
         self,
         space: Space,
@@ -378,6 +393,7 @@ class _Merge:
     ) -> Steps[None]:
         """Keep for an undo each write that is discarded, or that the new file makes too."""
         aside, discarded = Differences(), 0
+        is_ranked = space in self._new_spaces and _is_ranked(self._schema, space)
         for key, written in writes.items():
             if self._step.is_full_after(None):
                 yield
@@ -387,7 +403,7 @@ class _Merge:
                 const = self._const_rows.get(space, {}).get(new_key)
                 is_whole &= const is None or (written is not None and written.body == const.body)
                 stays = is_whole and are_alike(row, rows.get(new_key))
-                if stays and not are_alike(row, file.get(new_key)):
+                if stays and _is_written(rows.get(new_key), file.get(new_key), is_ranked=is_ranked):
                     continue
             else:
                 stays = written is None
@@ -480,6 +496,16 @@ def _rows_of(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
     return dict(list(followed.items())[: schema.capacity(item_spaces(schema, space)[0])])
 
 
+def _unconverted_items(file: Catalog, schema: Schema, space: Space) -> dict[Space, Items] | None:
+    """Return a file's items for a space, or None if a version might have to convert or leave out some."""
+    given = {each: held for each in item_spaces(file.schema, space) if (held := file.base.get(each))}
+    return given if not given or _follows_unchanged(file.schema, schema, space) else None
+
+
+def _follows_unchanged(origin: Schema, schema: Schema, space: Space) -> bool:
+    return all(map(Follower(origin, schema).changes_nothing, item_spaces(origin, space)))
+
+
 def _size_bytes(contents: Contents) -> int:
     return sum(sum(map(len, held)) + sum(map(len, held.values())) for held in contents.spaces.values())
 
@@ -489,8 +515,14 @@ def _is_ranked(schema: Schema, space: Space) -> bool:
     return space.kind is Kind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
 
 
+def _is_written(row: Row | None, in_the_file: Row | None, *, is_ranked: bool) -> bool:
+    """A row that was deleted and inserted again differs from the file's by its rank."""
+    is_inserted = row is not None and row.order >= FIRST_WRITTEN_ORDER
+    return (is_ranked and is_inserted) or not are_alike(row, in_the_file)
+
+
 def _differences(present: Rows, file: Rows, schema: Schema, space: Space) -> Steps[Differences]:
-    """A row that was deleted and inserted again differs by its rank. A const entry differs only by rates."""
+    """Return the written rows. A const entry differs only by rates."""
     if not present and not file:
         return {}
     is_writable = schema.is_writable(space)
@@ -503,7 +535,7 @@ def _differences(present: Rows, file: Rows, schema: Schema, space: Space) -> Ste
         if not is_writable:
             differs = row.rates is not None
         else:
-            differs = not are_alike(row, file.get(key)) or (is_ranked and row.order >= FIRST_WRITTEN_ORDER)
+            differs = _is_written(row, file.get(key), is_ranked=is_ranked)
         if differs:
             differences[key] = row
     return differences
