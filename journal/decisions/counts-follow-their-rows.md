@@ -22,5 +22,26 @@ Without that list, either those rows would have lost counts that they kept befor
 
 **Cost.** Each edit has one more call to a worker. It loads both programs if they differ and have a direct counter. This was not measured.
 
-**Left.** A direct meter's buckets still go by `row_id`, which the entries' loader computes below the code that converts rows.
-A written row whose mask has a narrowed key's top bit, and none above it, is not on the list, so it starts from the count of the row with the longer mask: 0, unless there was one.
+## Buckets, and written rows with short masks
+
+**Problem.** The design above left two faults. A direct meter's rates and buckets still went by the plain hash, so an edit refilled them, or gave them to the mirrored row.
+And the list of second spellings came from the two files, so a written row with the mask `0x00ff` lost its count, silently, when its key narrowed to 8 bits.
+Taking the last change away had the same fault for a row that was written in between. `tests/p4runtime/test_rekeyed_meters.py` shows each on a running cluster.
+
+**Invariant.** A row's state belongs to that row, whatever becomes of its key, and never to another row.
+
+| option (only the last two were built) | why not |
+|---|---|
+| Rewrite the owner in each bucket at the flip. | Two versions use one register side by side, and each would refill the other's cells. |
+| Give both spellings one number. | A table may hold both. |
+| List the written rows too, and work out from the mode which of them stay. | It would be a second copy of the merge's rules. |
+| One number, `state_id`, for counts, rates and buckets. | Chosen. The conversion of keys moved into `p4/`, where the entries' loader and the interpreter can call it. |
+| Have the merge say what becomes of each row, and check the changes against that. | Chosen. The same answer gives the warning its count, and each row its meter's cell. |
+
+If a row would get another number, the change is recorded from the rows themselves, and the entries are merged again while writes wait.
+After the merge, an insert that would have two numbers in two versions is refused, so a write that races the edit cannot break the invariant.
+
+**Found on the way.** With no change of keys at all, a rated row that a file added kept the cell that the file's loader had given it, which a written row could hold too.
+The two then refilled each other's buckets.
+
+**Cost.** An edit that changes such a table's keys is merged even if nothing was written, and twice if a row has a second spelling. This was not measured.

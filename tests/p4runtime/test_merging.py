@@ -229,8 +229,9 @@ def test_a_rows_rates_follow_an_added_key(new_switch):
     assert row_colours(switch, 2, 2) == [GREEN, RED]
     switch.deploy(**externs.KEYS | with_a_ternary_key_for_hosts(externs.PROGRAM))
     warnings = switch.rig.client.deployment(switch.name).warnings
-    assert [each.subjects for each in warnings if each.code == "cells_lost"] == [("ingress.host_rates",)]
-    assert (row_colours(switch, 2, 2)[-1], row_colours(switch, 3, 2)) == (RED, [GREEN, RED])
+    rows_before_and_kept = [(each.needed, each.available) for each in warnings if each.code == "cells_lost"]
+    assert rows_before_and_kept == [(3, 2)]  # The new file lacks host 1.
+    assert (row_colours(switch, 2, 1), row_colours(switch, 3, 2)) == ([RED], [GREEN, RED])
 
 
 def test_rates_that_are_written_during_a_pause_reach_the_version_that_lacks_a_key(new_switch):

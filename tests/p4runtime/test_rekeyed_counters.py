@@ -12,9 +12,9 @@ from tests.support.p4runtime import INSERT, PROGRAM, frame
 HIGH, LOW = ("high", "exact", 8), ("low", "exact", 8)
 
 
-def keyed_by(*keys: tuple[str, str, int], rows: tuple[dict, ...] = ()) -> dict:
+def keyed_by(*keys: tuple[str, str, int], rows: tuple[dict, ...] = (), source: bytes = PROGRAM) -> dict:
     """Key the hosts by an address, or by its `high` and `low` bytes, each at some width."""
-    program = json.loads(PROGRAM)
+    program = json.loads(source)
     (hosts,) = (each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.hosts")
     fields = [[name, bits, False] for name, _, bits in keys]
     program["header_types"].append({"name": "keys_t", "id": 99, "fields": fields})
@@ -26,7 +26,8 @@ def keyed_by(*keys: tuple[str, str, int], rows: tuple[dict, ...] = ()) -> dict:
         return {"type": "expression", "value": {"type": "expression", "value": value}}
 
     values = {"address": address, "high": part(">>", "0x8"), "low": part("&", "0xff")}
-    program["parsers"][0]["parse_states"][-1]["parser_ops"] += [
+    (state,) = (s for s in program["parsers"][0]["parse_states"] if '"frame"' in json.dumps(s["parser_ops"]))
+    state["parser_ops"] += [
         {"op": "set", "parameters": [{"type": "field", "value": ["keys", name]}, values[name]]}
         for name, _, _ in keys
     ]

@@ -80,6 +80,7 @@ def compile_version(
     kept: Kept | None = None,
     written_rows: Mapping[str, int] | None = None,
     meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None,
+    ended_rows: tuple[Reason, ...] = (),
 ) -> Compiled | Refusal:
     """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
 
@@ -122,7 +123,7 @@ def compile_version(
     result = with_omissions(result, find_omissions(request.program, request.entries))
     heir = _as_heir(job, kept)
     shapes = [shape for segment in result.segments for shape in segment.registers]
-    arrays = inherit_arrays(heir, blobs, program, shapes, entries.presets)
+    arrays = inherit_arrays(heir, blobs, program, shapes, entries.presets, ended_rows)
     if isinstance(arrays, Refusal):
         return arrays
     entries = replace(entries, presets=arrays.presets)
@@ -160,7 +161,6 @@ def compile_version(
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
         counter_epoch=_counter_epoch(heir),
         counter_sizes=arrays.counter_sizes,
-        metered_keys=arrays.metered_keys,
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
     )

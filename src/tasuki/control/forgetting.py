@@ -24,7 +24,6 @@ from tasuki import p4
 from tasuki.control.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.entries import Kind, Space, View, items
-from tasuki.entries.rekeying import counter_cell
 from tasuki.errors import TasukiError
 from tasuki.forwarding.epochs import epoch_and_counter
 from tasuki.p4.limits import MAX_SIZE
@@ -124,9 +123,7 @@ class _Rows:
         for new in await leader.entries.read_each(deployment, self._new_keys):
             for counter, table, keys in new:
                 for key in keys:
-                    self._cells[counter].add(
-                        counter_cell(*items.unpack_row_key(key, table), table.key_changes)
-                    )
+                    self._cells[counter].add(items.state_id(key, table))
                     await self._pace.step()
 
     def _new_keys(self, view: View) -> list[tuple[str, p4.TableSignature, set[bytes]]]:

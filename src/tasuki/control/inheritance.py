@@ -14,7 +14,7 @@ from tasuki.digests import digest
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import cast_presets, presets_of
-from tasuki.p4 import BUCKETS_PREFIX, ROW_ID_PREFIX, Program, Table, is_added, presets_in_bank
+from tasuki.p4 import BUCKETS_PREFIX, Program, is_added, presets_in_bank
 from tasuki.p4.access import signed_registers
 from tasuki.rollout import Build, CompileJob
 from tasuki.split import RegisterShape
@@ -31,7 +31,6 @@ class Arrays:
     unused: tuple[Register, ...]
     presets: Mapping[str, Mapping[int, int]]
     counter_sizes: Mapping[str, int]
-    metered_keys: Mapping[str, str]
     lost_cells: tuple[Reason, ...]
 
 
@@ -41,10 +40,12 @@ def inherit_arrays(
     program: Program,
     used: Sequence[RegisterShape],
     given_presets: Mapping[str, Mapping[int, int]],
+    ended_rows: Sequence[Reason],
 ) -> Arrays | Refusal:
     """Name a version's registers. One that is given no presets keeps those that it had.
 
     A version that is only split again keeps its presets too, since that must change no cell.
+    `ended_rows` warn of direct counters and meters, and join the warnings of what the other arrays lose.
     """
     sources, signed = _sources(job), signed_registers(program)
     earlier = {each.name: (build, each) for build in reversed(sources) for each in build.registers}
@@ -72,14 +73,9 @@ def inherit_arrays(
     counter_sizes = {
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
-    metered_keys = {
-        table.direct_meter.name.removeprefix(ROW_ID_PREFIX): _describe_keys(table, program)
-        for table in program.tables().values()
-        if table.direct_meter and table.direct_meter.gives_row_id
-    }
-    losses = *_losses(job, registers, counter_sizes), *_rekeyed(job, metered_keys)
+    losses = *_losses(job, registers, counter_sizes), *(() if job.clears_arrays else ended_rows)
     lost = job.own_build.lost_cells if job.own_build else losses
-    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, metered_keys, lost)
+    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, lost)
 
 
 def _sources(job: CompileJob) -> Sequence[Build]:
@@ -146,21 +142,6 @@ def _losses(
                 f"{kind} {name} narrows from {widths_bits[name]} bits to {bits}, and loses the high ones."
             )
             yield Reason("bits_lost", message, widths_bits[name], bits, subjects=(name,))
-
-
-def _describe_keys(table: Table, program: Program) -> str:
-    """Say each key's kind, width and rank by name. Keys that change places give a row a new id."""
-    ranks = {name: rank for rank, name in enumerate(sorted(key.name for key in table.keys))}
-    return " ".join(f"{ranks[key.name]}:{key.kind}<{program.bits(key.field)}>" for key in table.keys)
-
-
-def _rekeyed(job: CompileJob, metered_keys: Mapping[str, str]) -> Iterator[Reason]:
-    """A row's buckets are named by its key, and so do not follow it to a table with other keys."""
-    for build in _sources(job)[:1]:
-        for name, keys in sorted(metered_keys.items()):
-            if build.metered_keys.get(name, keys) != keys:
-                message = f"The table of meter {name} has other keys, so its rows' buckets may be full again."
-                yield Reason("cells_lost", message, subjects=(name,))
 
 
 def _sizes(registers: Iterable[Register], counter_sizes: Mapping[str, int]) -> dict[tuple[str, str], int]:

@@ -30,7 +30,7 @@ from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
-from tasuki.fabric import Refusal
+from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.place import Network, Routing
@@ -81,6 +81,7 @@ class Document:
 
     It may have entries that it keeps, and how many written rows its own must fit beside in some tables.
     Its own rows keep the buckets that they have by the present `meter_rates`.
+    `ended_rows` warn of the rows whose counts and buckets do not outlast a change of keys.
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong.
     """
@@ -90,6 +91,7 @@ class Document:
     kept: Kept | None = None
     written_rows: Mapping[str, int] | None = None
     meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None
+    ended_rows: tuple[Reason, ...] = ()
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
 
@@ -456,6 +458,7 @@ class Leader:
                 document.kept,
                 document.written_rows,
                 document.meter_rates,
+                document.ended_rows,
             )
             run = partial(self.workers.run, compiling, tenant, is_long=job.improve)
             # How long a first version may be searched depends on how many others wait just then.

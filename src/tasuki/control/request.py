@@ -15,12 +15,12 @@ import msgspec
 from tasuki import p4
 from tasuki.addresses import host_and_port
 from tasuki.digests import digest
-from tasuki.entries.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import plain_request
 from tasuki.json_text import whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
+from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.p4runtime.p4info import as_described
 from tasuki.wire.directory import Directory
 

@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any
 
 from tasuki.control.builds import catalog_of
-from tasuki.control.key_changes import inherit_key_changes
+from tasuki.control.key_changes import correct_key_changes, ended_rows, inherit_key_changes, tables_to_check
 from tasuki.control.leader import Document, Leader
 from tasuki.control.pipeline_configs import keep_settings
 from tasuki.digests import digest
@@ -115,13 +115,16 @@ class _Edit:
         if not (self.dry or is_plain or mode is Mode.REPLACE):
             entries.release_writes(self.known)
         document, discarded = await self._with_settings_kept()
-        document = await self._with_key_changes(document)
+        document, is_rekeyed = await self._with_key_changes(document)
         change = EntriesChange(file)
         try:
-            merging = None if is_plain else await self._merged(document, file, undone)
+            if is_rekeyed:
+                document, merging = await self._merged_with_state(document, file, undone, is_plain=is_plain)
+            else:
+                merging = None if is_plain else await self._merged(document, file, undone)
         except UnsupportedError as error:
             return Submitted(Refusal((Reason("unsupported", str(error)),)))
-        if merging:
+        if merging and not is_plain:
             merged, kept = merging
             if merged.misfits:
                 return Submitted(Refusal(tuple(map(_reason, merged.misfits))))
@@ -139,15 +142,38 @@ class _Edit:
             await self._ask(document, replace(change, discarded_rows=discarded.total())), discarded
         )
 
+    async def _merged_with_state(
+        self, document: Document, file: str, undone: list[str], *, is_plain: bool
+    ) -> tuple[Document, tuple[Merged, Kept | None] | None]:
+        """Merge an edit that changes keys, under `key_changes` by which each row keeps its state.
+
+        If they have to be corrected, writes wait until the rows have been merged under the corrected ones.
+        """
+        leader, name = self.leader, self.known.name
+        with contextlib.ExitStack() as holding:
+            while merging := await self._merged(document, file, undone, is_plain=is_plain):
+                merged, body = merging[0], None
+                if not (self.dry or merged.misfits) and (tables := tables_to_check(merged)):
+                    correct = partial(correct_key_changes, name, document.body, tables)
+                    body = await leader.workers.run(correct, self._tenant)
+                if body is None:
+                    return replace(document, ended_rows=tuple(ended_rows(merged))), merging
+                if not (is_plain or self._mode is Mode.REPLACE):  # For those, writes wait already.
+                    await leader.entries.hold_writes(self.known)
+                    holding.callback(leader.entries.release_writes, self.known)
+                    leader.entries.end_admission(self.known)
+                document = await leader.read(name, body, self._tenant)
+        return document, None
+
     async def _merged(
-        self, document: Document, file: str, undone: list[str]
+        self, document: Document, file: str, undone: list[str], *, is_plain: bool = False
     ) -> tuple[Merged, Kept | None] | None:
         """Return None if the present entries are damaged, and are to be replaced anyway."""
         try:
             edit = await self._edit(document, file, undone)
-            return await self.leader.entries.merge(self.known, edit, dry=self.dry)
+            return await self.leader.entries.merge(self.known, edit, dry=self.dry or is_plain)
         except NotFoundError:
-            if self._mode is not Mode.REPLACE:
+            if not (is_plain or self._mode is Mode.REPLACE):
                 raise
             return None
 
@@ -199,15 +225,16 @@ class _Edit:
         document = await leader.read(self.known.name, kept.body, self._tenant) if kept.body else self.document
         return document, Counter(kept.discarded)
 
-    async def _with_key_changes(self, document: Document) -> Document:
+    async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
+        """Add the document's `key_changes`, and say whether they differ from the latest version's."""
         leader, name = self.leader, self.known.name
         try:
             latest = await leader.blobs.get(self._version(self.known.version).document)
         except NotFoundError:  # It is damaged, and this very edit may heal that.
-            return document
+            return document, False
         inherit = partial(inherit_key_changes, name, latest, document.body)
-        body = await leader.workers.run(inherit, self._tenant)
-        return await leader.read(name, body, self._tenant) if body else document
+        body, is_rekeyed = await leader.workers.run(inherit, self._tenant)
+        return await leader.read(name, body, self._tenant) if body else document, is_rekeyed
 
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
         blobs, latest = self.leader.blobs, self._version(self.known.version)

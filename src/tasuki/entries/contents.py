@@ -151,7 +151,7 @@ class View:
         self.listed += len(held)
         entities = self._decoded(space, list(held), list(held.values()))
         rates = dict(self._rates_for(space))
-        return (_with_rates(entity, rates) for entity in entities) if rates else entities
+        return (_with_rates(entity, rates, self.schema) for entity in entities) if rates else entities
 
     def rows_that_time_out(self, table: str) -> dict[bytes, TimedRow]:
         """Return a table's items that have an idle time-out. They are left packed, since few ever matter."""
@@ -180,9 +180,8 @@ class View:
         value = self.value_of(space, key)
         if value is None:
             return None
-        return _with_rates(
-            items.unpack(space, key, items.body_in(value), self.schema.tables), self._rates_for(space)
-        )
+        entity = items.unpack(space, key, items.body_in(value), self.schema.tables)
+        return _with_rates(entity, self._rates_for(space), self.schema)
 
     def default_of(self, table: str) -> Entity:
         """Return a table's default action, which is the program's own unless one has been set."""
@@ -319,7 +318,7 @@ class Transaction:
         table = schema.tables[update.space.name] if update.space.kind is Kind.ROW else None
         if table is None or table.rates_table is None:
             return None
-        row_id = p4.row_id(*items.unpack_row_key(update.key, table))
+        row_id = items.state_id(update.key, table)
         return self._set_rates(schema.tables[table.rates_table], row_id, update.meter_config, order)
 
     def _set_rates(
@@ -385,9 +384,10 @@ def _cell_in(value: bytes) -> int | None:
     return p4.cell_in(items.calls_in(value)[0])
 
 
-def _with_rates(entity: Entity, rates: Mapping[bytes, bytes]) -> Entity:
+def _with_rates(entity: Entity, rates: Mapping[bytes, bytes], schema: Schema) -> Entity:
     """Add its `meter_config` to a row. That is kept in the table of rates, where a switch needs it."""
     if not rates or not isinstance(entity, TableEntry):
         return entity
-    value = rates.get(items.rates_key(p4.row_id(entity.match, entity.priority)))
+    key_changes = schema.tables[entity.table].key_changes
+    value = rates.get(items.rates_key(p4.state_id(entity.match, entity.priority, key_changes)))
     return replace(entity, meter_config=p4.config_in(items.calls_in(value)[0])) if value else entity

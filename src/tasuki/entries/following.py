@@ -13,18 +13,15 @@ converted back, so two versions that serve side by side always agree on which ro
 | an added parameter | gets the value in that version's `added_params` |
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Container
 from dataclasses import replace
 
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
-from tasuki.entries.schema import Schema, fault_in_match
-from tasuki.p4 import Call, KeySignature, Masked, Match, Range, TableSignature
-
-
-class CannotFollowError(Exception):
-    """An item has no counterpart in the other version. The message says why."""
+from tasuki.entries.schema import Schema
+from tasuki.p4 import Call, TableSignature
+from tasuki.p4.key_conversion import CannotFollowError, spellings_of
 
 
 class Follower:
@@ -42,7 +39,7 @@ class Follower:
     def changes_nothing(self, space: Space) -> bool:
         """Say whether whatever `origin` can hold in a space is the very same in `schema`, and fits there."""
         is_as_large = self.origin.capacity(space) <= self.schema.capacity(space)
-        return is_as_large and self.schema.allows_all_of(self.origin, space)
+        return is_as_large and not self.is_rekeyed(space) and self.schema.allows_all_of(self.origin, space)
 
     def key(self, space: Space, key: bytes, held: Container[bytes] = ()) -> bytes:
         """Return an item's key in `schema`. Of a row's `spellings`, one that is `held` already is taken."""
@@ -57,10 +54,23 @@ class Follower:
         if self._keeps_keys(space):
             return [key]
         old, new = self.origin.tables[space.name], self.schema.tables[space.name]
-        found = spellings_of(key, old, new)
-        if _can_merge_rows(old, new) and key not in spellings_of(found[0], new, old):
+        row = items.unpack_row_key(key, old)
+        found = spellings_of(row, old.keys, new.keys)
+        if _can_merge_rows(old, new) and row not in spellings_of(found[0], new.keys, old.keys):
             raise CannotFollowError("the table's keys cannot tell it from other rows")
-        return found
+        return [items.row_key(*each) for each in found]
+
+    def is_rekeyed(self, space: Space) -> bool:
+        """Say whether the two versions have other `key_changes` for a table's rows."""
+        old, new = self.origin.tables.get(space.name), self.schema.tables.get(space.name)
+        return bool(space.kind is Kind.ROW and old and new and old.key_changes != new.key_changes)
+
+    def keeps_state(self, space: Space, key: bytes, new_key: bytes) -> bool:
+        """Say whether a row of `origin` and a row of `schema` have one count, and one meter's buckets."""
+        if not self.is_rekeyed(space):
+            return True
+        old, new = self.origin.tables[space.name], self.schema.tables[space.name]
+        return items.state_id(key, old) == items.state_id(new_key, new)
 
     def body(self, space: Space, key: bytes, body: bytes) -> bytes:
         """Convert what an item holds, given its key in `schema`. The calls of sources are left out."""
@@ -122,58 +132,3 @@ def _can_merge_rows(old: TableSignature, new: TableSignature) -> bool:
     bits = {key.name: key.bits for key in new.keys}
     is_narrower = any(key.bits > bits.get(key.name, key.bits) for key in old.keys)
     return is_narrower or old.has_priorities > new.has_priorities
-
-
-def spellings_of(key: bytes, old: TableSignature, new: TableSignature) -> list[bytes]:
-    """Convert a row's key, as `Follower.spellings` does, but even if another row would get the same."""
-    match, priority = items.unpack_row_key(key, old)
-    by_name = {each.name: (part, each) for part, each in zip(match, old.keys, strict=True)}
-    if len(by_name) < len(match) or not new.keys:
-        raise CannotFollowError("the table has other keys")
-    converted, as_written = [], []
-    for each in new.keys:
-        part, was = by_name.pop(each.name, (None, each))
-        converted.append(_converted(part, was, each))
-        is_left_alone = each.kind == was.kind and each.kind in ("ternary", "range") and was.bits < each.bits
-        as_written.append(part if part and is_left_alone else converted[-1])
-    for part, gone in by_name.values():
-        if part != _everything(gone):
-            raise CannotFollowError(f"the table has no key {gone.name!r}")
-    if not new.has_priorities:
-        return [items.row_key(converted, 0)]
-    ranked = priority if old.has_priorities else _prefix_length(match, old.keys) + 1
-    if (converted, ranked) == (as_written, priority):
-        return [items.row_key(converted, ranked)]
-    return [items.row_key(converted, ranked), items.row_key(as_written, priority)]
-
-
-def _converted(part: Match | None, old: KeySignature, new: KeySignature) -> Match:
-    """Convert one key's match. A key that is new has no `part`."""
-    if part is not None and old == new:
-        return part
-    if part is None or part == _everything(old):
-        if new.kind == "exact":
-            raise CannotFollowError(f"it has no value for the exact key {new.name!r}")
-        return _everything(new)
-    if old.mask != new.mask:
-        raise CannotFollowError(f"key {new.name!r} has another mask")
-    old_ones, new_ones = (1 << old.bits) - 1, (1 << new.bits) - 1
-    if isinstance(part, Range) and new.kind != "range" and part.low == part.high:
-        part = Masked(part.low, old_ones)
-    elif isinstance(part, Masked) and new.kind == "range" and part.mask == old_ones:
-        part = Range(part.value, part.value)
-    if isinstance(part, Masked):  # A mask that reaches the top bit goes on to the new top bit.
-        above = new_ones & ~old_ones if part.mask > old_ones >> 1 else 0
-        part = Masked(part.value, (part.mask | above) & new_ones)
-    if fault := fault_in_match(part, new):
-        raise CannotFollowError(f"key {new.name!r}: {fault}")
-    return part
-
-
-def _everything(key: KeySignature) -> Match:
-    return Range(0, (1 << key.bits) - 1) if key.kind == "range" else Masked(0, 0)
-
-
-def _prefix_length(match: Sequence[Match], keys: Sequence[KeySignature]) -> int:
-    parts = zip(match, keys, strict=True)
-    return sum(m.mask.bit_count() for m, key in parts if key.kind == "lpm" and isinstance(m, Masked))

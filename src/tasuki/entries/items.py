@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
-from tasuki.p4 import EGRESS_SESSIONS, INGRESS_SESSIONS, Call, Masked, Match, Range, TableSignature
+from tasuki.p4 import EGRESS_SESSIONS, INGRESS_SESSIONS, Call, Masked, Match, Range, TableSignature, rekeying
 from tasuki.p4.metering.rates import direct_rate_match
 
 ORDER_BITS = 24
@@ -248,6 +248,11 @@ def unpack_row_key(key: bytes, table: TableSignature) -> tuple[tuple[Match, ...]
     for part, first, second in zip(table.keys, numbers[::2], numbers[1::2], strict=True):
         match.append(Range(first, second) if part.kind == "range" else Masked(second, first))
     return tuple(match), priority
+
+
+def state_id(key: bytes, table: TableSignature) -> int:
+    """Return the number under which a row's count, rates and buckets are kept."""
+    return rekeying.state_id(*unpack_row_key(key, table), table.key_changes)
 
 
 def pack_calls(calls: Iterable[Call]) -> tuple[PackedCall, ...]:

@@ -22,7 +22,7 @@ from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import MOST_BYTES, Contents
 from tasuki.entries.documents import describe
-from tasuki.entries.following import CannotFollowError, Follower
+from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
 from tasuki.entries.rows import (
@@ -42,11 +42,14 @@ from tasuki.entries.rows import (
 )
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import Rejection
+from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
 
 Differences = dict[bytes, Row | None]
 """Rows by key. None stands for a row that is deleted."""
+Successors = dict[bytes, bytes | None]
+"""By its present key, the key that each row has after an edit, or None if it ends. No two have the same."""
 
 
 class Mode(enum.Enum):
@@ -88,7 +91,10 @@ class Edit:
 
 @dataclass(slots=True)
 class Merged:
-    """With `misfits`, the edit is to be refused. `discarded` counts rows by their table or profile."""
+    """With `misfits`, the edit is to be refused. `discarded` counts rows by their table or profile.
+
+    `successors` are those of each table whose `key_changes` the edit changes.
+    """
 
     catalog: Catalog
     set_aside: SetAside
@@ -97,6 +103,7 @@ class Merged:
     discarded: Counter[str] = field(default_factory=Counter)
     restored_rows: int = 0
     misfits: list[str] = field(default_factory=list)
+    successors: dict[str, Successors] = field(default_factory=dict)
 
 
 def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
@@ -218,12 +225,17 @@ class _Merge:
         if edit.undone:
             yield from self._bring_back(space, rows, file, {key for key, _ in followed.values()})
         yield from self._set_aside(space, writes, followed, rows, file)
+        successors, is_rekeyed = Successors(), self._follower.is_rekeyed(space)
+        if is_rekeyed or rates_table(self._schema, space):
+            successors = yield from self._successors(space, present, before, followed, rows)
+        if is_rekeyed:
+            self._merged.successors[space.name] = successors
         if edit.mode is not Mode.REPLACE and not self._merged.misfits:
             if edit.mode is not Mode.KEEP:
                 yield from self._put_in_order(
                     rows, (yield from self._ranks(space, rows, present, before, file))
                 )
-            yield from self._lay_out(space, rows, present)
+            yield from self._lay_out(space, rows, present, successors)
 
     def _has_const_rows(self, space: Space) -> bool:
         table = self._schema.tables.get(space.name)
@@ -414,14 +426,39 @@ class _Merge:
         if discarded:
             self._merged.discarded[space.name] += discarded
 
-    def _lay_out(self, space: Space, rows: Rows, present: Rows) -> Steps[None]:
-        """Turn a space's new rows into a base, and the changes that a new log begins with."""
-        for key, row in present.items() if rates_table(self._schema, space) else ():
+    def _successors(
+        self,
+        space: Space,
+        present: Rows,
+        before: Rows,
+        followed: Mapping[bytes, tuple[bytes, Row | None]],
+        rows: Rows,
+    ) -> Steps[Successors]:
+        """A key that two rows would get goes to a write that stays, a file's row, or an unchanged key."""
+        successors: Successors = dict.fromkeys(present)
+        claims: dict[bytes, tuple[tuple[bool, ...], bytes]] = {}
+        for key in present:
             if self._step.is_full_after(None):
                 yield
-            with contextlib.suppress(CannotFollowError):  # A row keeps its buckets, whoever gives its rates.
-                if row.rates and (new_key := self._follower.key(space, key, rows)) in rows:
-                    rows[new_key] = replace(rows[new_key], cell=row.cell)
+            with contextlib.suppress(CannotFollowError):
+                new_key, written = followed.get(key, (key, None))
+                stays = written is not None and rows.get(new_key) is written
+                new_key = new_key if stays else self._follower.key(space, key, rows)
+                claim = (stays, key in before, new_key == key), key
+                if new_key in rows and claim >= (rival := claims.get(new_key, claim)):
+                    successors[rival[1]] = None
+                    claims[new_key], successors[key] = claim, new_key
+        return successors
+
+    def _lay_out(self, space: Space, rows: Rows, present: Rows, successors: Successors) -> Steps[None]:
+        """Turn a space's new rows into a base, and the changes that a new log begins with."""
+        if rates_table(self._schema, space):  # A row keeps its buckets' cell, whoever gives its rates.
+            cells = {new_key: present[key].cell for key, new_key in successors.items()}
+            for key, row in rows.items():
+                if self._step.is_full_after(None):
+                    yield
+                if row.rates:
+                    rows[key] = replace(row, cell=cells.get(key))
         if self._stays_as_it_is(space) and self._schema.is_writable(space) and rows == present:
             self._keep_as_it_is(space)
             return

@@ -84,7 +84,7 @@ def rows_in(spaces: Mapping[Space, Items], schema: Schema, space: Space) -> Step
         if step.is_full_after(value):
             yield
         order, body = items.order_in(value), items.body_in(value)
-        if rates and (rated := rates.get(items.rates_key(_row_id(key, schema, space)))):
+        if rates and (rated := rates.get(items.rates_key(items.state_id(key, schema.tables[space.name])))):
             (call,) = items.calls_in(rated)
             rows[key] = Row(order, body, p4.config_in(call), p4.cell_in(call))
         elif body != left_out:
@@ -104,7 +104,7 @@ def items_for(rows: Rows, schema: Schema, space: Space, given: Items) -> Steps[d
             yield
         held[key] = items.value_of(row.order, row.body)
         if row.rates:
-            rated[_row_id(key, schema, space)] = row
+            rated[items.state_id(key, schema.tables[space.name])] = row
     if space == SESSIONS:
         return dict.fromkeys(SESSION_SPACES, held)
     if table := rates_table(schema, space):
@@ -125,7 +125,3 @@ def _rate_items(rated: Mapping[int, Row], cell_count: int) -> Steps[Items]:
         if step.is_full_after(value):
             yield
     return held
-
-
-def _row_id(key: bytes, schema: Schema, space: Space) -> int:
-    return p4.row_id(*items.unpack_row_key(key, schema.tables[space.name]))

@@ -11,8 +11,9 @@ from tasuki.entries import groups, items
 from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
 from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
-from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Match, Range, TableSignature
+from tasuki.p4 import ActionProfile, Call, TableSignature
 from tasuki.p4.faults import Place, Value, find, read_number, shown, unknown
+from tasuki.p4.key_conversion import fault_in_match
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
 
 MOST_METADATA_BYTES = 1 << 16
@@ -358,22 +359,6 @@ def _check_match(entry: TableEntry, table: TableSignature) -> Rejection | None:
     for match, key in zip(entry.match, table.keys, strict=True):
         if fault := fault_in_match(match, key):
             return _invalid(f"key {shown(key.name)}: {fault}")
-    return None
-
-
-def fault_in_match(match: Match, key: KeySignature) -> str | None:
-    ones = (1 << key.bits) - 1
-    if isinstance(match, Range) != (key.kind == "range"):
-        return f"it is matched as {key.kind}"
-    if not isinstance(match, Masked):
-        return None if 0 <= match.low <= match.high <= ones else f"that is no range of {key.bits} bits"
-    if match.value > ones:
-        return f"{shown(match.value)} does not fit in {key.bits} bits"
-    if not 0 <= match.mask <= ones or match.value & ~match.mask:
-        return f"the value has bits outside its mask, or the mask outside {key.bits} bits"
-    ignored = ones ^ match.mask
-    if (key.kind == "exact" and ignored) or (key.kind == "lpm" and ignored & (ignored + 1)):
-        return f"an {key.kind} key cannot have that mask"
     return None
 
 

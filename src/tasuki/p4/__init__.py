@@ -121,6 +121,7 @@ from tasuki.p4.program import (
     Verify,
     is_added,
 )
+from tasuki.p4.rekeying import state_id
 from tasuki.p4.replication.envelopes import drops_later_clones, envelope_bytes, parses_clones_again
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
 from tasuki.p4.replication.requests import LATER_CLONES
@@ -350,6 +351,7 @@ __all__ = [
     "row_id",
     "rows_for",
     "signature_of",
+    "state_id",
     "state_steered_by",
     "statements_in",
     "stored",

@@ -86,6 +86,8 @@ def is_added(name: str) -> bool:
 
 
 MatchKind = typing.Literal["exact", "lpm", "ternary", "range"]
+PRIORITY_KINDS = ("ternary", "range")
+"""A key of one of these kinds gives its table's rows priorities."""
 ArrayKind = typing.Literal["register", "counter", "meter"]
 
 
@@ -272,7 +274,7 @@ class ByAction:
 
 @dataclass(frozen=True, slots=True)
 class DirectMeter:
-    """On a hit, and before the action, sets `target` to green (0), or else to the entry's `row_id`."""
+    """On a hit, and before the action, sets `target` to green (0), or else to the entry's `state_id`."""
 
     name: str
     target: Field
@@ -303,7 +305,7 @@ class Table:
     has_idle_timeouts: bool = False
     initial_entries: tuple[Entry, ...] = ()  # rows to start from, which `load_entries` adds to a file's
     const_rows: frozenset[int] = frozenset()  # the `row_id` of each of those that cannot be changed
-    key_changes: str = ""  # how edits have changed its keys, for `entries/rekeying.py`
+    key_changes: str = ""  # how edits have changed its keys, for `rekeying.py`
     source: str = field(default="", compare=False)  # the file and line, where p4c has noted them
 
     @property
@@ -319,7 +321,7 @@ class Table:
 
     @property
     def has_priorities(self) -> bool:
-        return any(key.kind in ("ternary", "range") for key in self.keys)
+        return any(key.kind in PRIORITY_KINDS for key in self.keys)
 
     @property
     def fans_out(self) -> bool:

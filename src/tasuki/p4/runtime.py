@@ -14,6 +14,7 @@ from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
 from tasuki.p4.metering.rates import MeterConfig, direct_rate_entries, fault_in_rates, rate_entries
 from tasuki.p4.presets import RegisterEntry, read_presets, write_presets
 from tasuki.p4.program import Program, Table
+from tasuki.p4.rekeying import state_id
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
 from tasuki.p4.settings import SettingsFile
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
@@ -172,7 +173,7 @@ def _read_table(
             if entries.setdefault((entry.match, entry.priority), entry) is not entry and not priorities:
                 raise InputError("an earlier entry has the same match")
             if row.meter_config:
-                rates.setdefault(row_id(entry.match, entry.priority), row.meter_config)
+                rates.setdefault(state_id(entry.match, entry.priority, table.key_changes), row.meter_config)
     if table.initial_entries:
         entries = _over_initial_entries(entries, table)
     if len(entries) > table.max_size:

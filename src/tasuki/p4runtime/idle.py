@@ -10,7 +10,6 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.entries import TimedRow, items
-from tasuki.entries.rekeying import counter_cell
 
 _NANOSECOND_S = 1e-9
 
@@ -41,7 +40,7 @@ class IdleWatch:
 
     def row(self, key: bytes, written: TimedRow) -> WatchedRow:
         if key not in self._rows:
-            cell = counter_cell(*items.unpack_row_key(key, self.table), self.table.key_changes)
+            cell = items.state_id(key, self.table)
             timeout_ns = items.decode_shallow(items.body_in(written.value)).idle_timeout_ns
             self._rows[key] = WatchedRow(key, written, cell, timeout_ns * _NANOSECOND_S)
         return self._rows[key]

@@ -143,8 +143,6 @@ class Build:
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
     """Of its counters that have an index."""
-    metered_keys: Mapping[str, str] = field(default_factory=dict)
-    """For each direct meter that can have rates, the order, kinds and widths of its table's keys."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
     was_misread: bool = False

@@ -20,10 +20,11 @@ from tasuki.entries import (
     Verb,
 )
 from tasuki.entries.contents import MOST_BYTES
-from tasuki.entries.following import CannotFollowError, Follower
+from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in
 from tasuki.entries.rows import rates_table
+from tasuki.p4.key_conversion import CannotFollowError
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
@@ -265,8 +266,10 @@ class JointTransaction:
             return None
         if space in SESSION_SPACES and not version.schema.session_spaces:
             raise CannotFollowError("it has no clones")
-        key = self._key_in(version, space, key)
-        body = self._followers[version][0].body(space, key, body_in(value))
+        follower, own_key, key = self._followers[version][0], key, self._key_in(version, space, key)
+        if contents.get(space, key) is None and not follower.keeps_state(space, own_key, key):
+            raise CannotFollowError("its direct counter or meter would be another row's there")
+        body = follower.body(space, key, body_in(value))
         for source in sources_in(body):
             if contents.get(source.space, source.key) is None:
                 lacking = self._own.contents.get(source.space, source.key)

@@ -21,8 +21,8 @@ from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
-from tasuki.entries.rekeying import counter_cell
 from tasuki.errors import ConflictError, UnavailableError
+from tasuki.p4 import state_id
 from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
 from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
 from tasuki.p4runtime.values import invalid
@@ -245,7 +245,7 @@ def _counter_write(table: Table, counter: str, row: TableEntry, data: p4r.Counte
 
 
 def _cell_of(table: Table, row: TableEntry) -> int:
-    return counter_cell(row.match, row.priority, table.signature.key_changes)
+    return state_id(row.match, row.priority, table.signature.key_changes)
 
 
 def _no_such_entry(table: str) -> GRPCError:

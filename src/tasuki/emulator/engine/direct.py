@@ -84,7 +84,7 @@ class RowCounters:
 
 
 class DirectCounter:
-    """Has each row's `counter_cell`, whichever replicas hold it.
+    """Has each row's `state_id`, whichever replicas hold it.
 
     Of a replica that is gone it keeps only the cells that have counted. The leader has it forget those of
     rows that are gone, in two steps (see `control/forgetting.py`).

@@ -21,10 +21,9 @@ from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES
 from tasuki.emulator.engine.tables import RowFormat
 from tasuki.entries import Change, Kind, items
-from tasuki.entries.rekeying import counter_cell
 from tasuki.errors import InputError
 from tasuki.forwarding.feeds import Record
-from tasuki.p4 import Call, Masked, Range, cell_in, row_id
+from tasuki.p4 import Call, Masked, Range, cell_in, state_id
 
 Exclusive = Callable[[], AbstractContextManager[object]]
 """Keeps packets out for as long as it is entered."""
@@ -44,7 +43,7 @@ _HEAD_WORDS = 3
 class Bank:
     """One version of a segment's entries, which never changes. The first `used_words` are in use.
 
-    `ranks` has each row's rank and order, by table. `cells` has each row's `counter_cell`, if any.
+    `ranks` has each row's rank and order, by table. `cells` has each row's `state_id`, if any.
     `presets` has the cells that each register starts with. `bucket_cells` has, for each table of a meter's
     rates, the cells that its rows name.
     """
@@ -188,11 +187,11 @@ class Replica:
         if form.has_counter or form.has_row_id:
             pairs = zip(form.key.fields, numbers[::2], numbers[1::2], strict=True)
             parts = [Range(a, b) if field.is_range else Masked(b, a) for field, a, b in pairs]
+            cell = state_id(parts, priority, form.key_changes)
             if form.has_counter:
-                cell = counter_cell(parts, priority, form.key_changes)
                 data = self.counters[form.name].take(cell) | data << WORD_BITS
             if form.has_row_id and hits:
-                data = form.with_row_id(data, row_id(parts, priority))
+                data = form.with_row_id(data, cell)
         head |= _PUT | items.order_in(change.value) << 2 * WORD_BITS
         return head | (match | data << 2 * key_bits) << _HEAD_WORDS * WORD_BITS
 

@@ -21,7 +21,6 @@ from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
-from tasuki.entries.rekeying import counter_cell
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
 from tasuki.forwarding.pages import Shape, presets_of
 from tasuki.p4 import (
@@ -33,6 +32,7 @@ from tasuki.p4 import (
     Program,
     Queue,
     is_added,
+    state_id,
 )
 from tasuki.p4.metering.rates import cells_by_row
 
@@ -127,7 +127,7 @@ class Compiler:
         cells = {}
         for name in self.image.direct:
             rows, changes = rows_of(self._tables[name], entries), self._tables[name].key_changes
-            cells[name] = array("Q", [counter_cell(row.match, row.priority, changes) for row in rows])
+            cells[name] = array("Q", [state_id(row.match, row.priority, changes) for row in rows])
         presets = {name: presets_of(values) for name, values in entries.presets.items()}
         rates = (name for name in self._tables if name.startswith(RATES_PREFIX))
         bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}

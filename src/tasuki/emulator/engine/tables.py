@@ -22,7 +22,7 @@ from typing import NamedTuple
 from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.indexes import KeyLayout, Row, build_index, pad_to_cache_line
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
-from tasuki.p4 import Call, Entries, Entry, Masked, Table, is_added, row_id
+from tasuki.p4 import Call, Entries, Entry, Masked, Table, is_added, state_id
 
 _HALF_WORD_MASK = (1 << 32) - 1
 
@@ -186,7 +186,7 @@ def _rows(form: RowFormat, entries: Sequence[Entry], words: "array[int]") -> tup
         if bounds := form.bounds(numbers):
             data = _data(form, number, entry.calls, words, hit=True)
             if form.has_row_id:
-                data = form.with_row_id(data, row_id(entry.match, entry.priority))
+                data = form.with_row_id(data, state_id(entry.match, entry.priority, form.key_changes))
             rows.append(Row(*bounds, data))
             ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | number)
     return rows, ranks.tobytes()

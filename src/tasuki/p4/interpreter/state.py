@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-# An array's cell, or for a direct counter or meter the `row_id` of the entry that was hit.
+# An array's cell, or for a direct counter or meter the `state_id` of the entry that was hit.
 Cell = tuple[str, int]
 
 

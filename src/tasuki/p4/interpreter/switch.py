@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from random import Random
 
-from tasuki.p4.entries import Call, Entries, Entry, row_id
+from tasuki.p4.entries import Call, Entries, Entry
 from tasuki.p4.expressions import Field
 from tasuki.p4.interpreter.packet import GREEN, Packet
 from tasuki.p4.interpreter.parser import parse
@@ -30,6 +30,7 @@ from tasuki.p4.program import (
     Queue,
     Table,
 )
+from tasuki.p4.rekeying import state_id
 
 
 @dataclass(frozen=True, slots=True)
@@ -218,12 +219,13 @@ class Interpreter:
             call = self.entries.of(table.name).default or table.default
         elif not entry.calls:  # Its group is empty, which makes a miss. Its row counts all the same.
             if table.direct_counter is not None:
-                cell = row_id(entry.match, entry.priority)
+                cell = state_id(entry.match, entry.priority, table.key_changes)
                 self.state.count((table.direct_counter, cell), packet.counted_bytes())
             entry, call = None, table.default
         else:
             call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
-            cell = row_id(entry.match, entry.priority) if table.direct_counter or table.direct_meter else 0
+            has_state = table.direct_counter or table.direct_meter
+            cell = state_id(entry.match, entry.priority, table.key_changes) if has_state else 0
             if table.direct_counter is not None:
                 self.state.count((table.direct_counter, cell), packet.counted_bytes())
             if table.direct_meter:
