@@ -26,7 +26,8 @@ def workload(
     preset: Annotated[
         str,
         typer.Argument(
-            help="tiny, small, medium, mixed, wan, planted-clos, planted-wan, kestrel, crowd or giant."
+            help="tiny, small, medium, mixed, wan, kestrel, crowd, giant, planted-clos, planted-wan,"
+            " full-small, full-clos, full-mixed or full-wan."
         ),
     ],
     out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],
@@ -38,6 +39,9 @@ def workload(
     edits: Annotated[int | None, typer.Option(min=0, help="How many.", show_default="the preset's")] = None,
     flows: Annotated[int, typer.Option(min=0, help="In all.", show_default="a few dozen a tenant")] = 0,
     fill: Annotated[int, typer.Option(min=0, help="Rows in each table.", show_default="a dozen")] = 0,
+    sram_percent: Annotated[
+        int | None, typer.Option(min=5, max=90, help="How full a full-* preset is.", show_default="80")
+    ] = None,
 ) -> None:
     """Generate a fabric, programs, edits, maintenance sets, and packets with their expected outputs.
 
@@ -45,6 +49,7 @@ def workload(
       tasuki workload small work
       tasuki workload kestrel work --family chains --seed 7
       tasuki workload kestrel work --edits 100 --flows 1000000 --fill 1000
+      tasuki workload full-clos work --sram-percent 85
     """
     from tasuki.emulator.traffic import enlarge_workload
     from tasuki.workload import FAMILIES, PRESETS, write_workload
@@ -54,6 +59,10 @@ def workload(
     if family not in FAMILIES:
         raise typer.BadParameter(f"the families are {', '.join(FAMILIES)}", param_hint="--family")
     chosen = PRESETS[preset] if edits is None else replace(PRESETS[preset], edits=edits)
+    if sram_percent and not chosen.fill:
+        raise typer.BadParameter("it is for the presets full-*", param_hint="--sram-percent")
+    if sram_percent:
+        chosen = replace(chosen, fill=sram_percent / 100)
     cores = len(os.sched_getaffinity(0))
     write_workload(chosen, out, family=family, seed=seed, cores=cores)
     if flows or fill:

@@ -5,6 +5,15 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 
+class StageUse(NamedTuple):
+    """What is taken in one stage. A switch's use is a tuple of these, which may stop short."""
+
+    tables: int = 0
+    sram_blocks: int = 0
+    tcam_blocks: int = 0
+    arrays: int = 0
+
+
 @dataclass(frozen=True, slots=True)
 class TableNeed:
     """`after` holds (index of an earlier table, stages between its last and this one's first).
@@ -31,6 +40,14 @@ class Needs:
     tables: tuple[TableNeed, ...]
     arrays: tuple[ArrayNeed, ...] = ()
 
+    def totals(self) -> StageUse:
+        """What it needs of each resource, over all stages."""
+        sram_blocks = sum(table.sram_blocks for table in self.tables) + sum(
+            a.sram_blocks for a in self.arrays
+        )
+        tcam_blocks = sum(table.tcam_blocks for table in self.tables)
+        return StageUse(len(self.tables), sram_blocks, tcam_blocks, len(self.arrays))
+
 
 @dataclass(frozen=True, slots=True)
 class Layout:
@@ -38,12 +55,3 @@ class Layout:
 
     tables: Mapping[str, tuple[tuple[int, int, int], ...]]
     arrays: Mapping[str, int]
-
-
-class StageUse(NamedTuple):
-    """What is taken in one stage. A switch's use is a tuple of these, which may stop short."""
-
-    tables: int = 0
-    sram_blocks: int = 0
-    tcam_blocks: int = 0
-    arrays: int = 0

@@ -32,6 +32,11 @@ class SwitchModel:
             self.registers_per_stage,
         )
 
+    @property
+    def totals(self) -> StageUse:
+        """What all stages hold together."""
+        return StageUse(*(self.stages * amount for amount in self.per_stage))
+
     def covers(self, other: "SwitchModel") -> bool:
         """Whether every segment that fits the other model fits this one too."""
         resources = zip(self.per_stage, other.per_stage, strict=True)

@@ -2,7 +2,7 @@
 
 import itertools
 import multiprocessing
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -18,10 +18,12 @@ from tasuki.p4c import P4C, has_p4c
 from tasuki.place import Chain
 from tasuki.split import Limits
 from tasuki.workload.chains import chain_of
-from tasuki.workload.families import DEFAULT_FAMILY, FAMILIES, Family, Tenant
+from tasuki.workload.crowding import Sized, crowd
+from tasuki.workload.families import DEFAULT_FAMILY, FAMILIES, Family, Tenant, Version
 from tasuki.workload.maintenance import draw_maintenance
 from tasuki.workload.planting import Planting, plant
 from tasuki.workload.presets import Preset
+from tasuki.workload.sizing import resized
 from tasuki.workload.vectors import record_vectors
 
 
@@ -38,7 +40,13 @@ def write_workload(
         (folder / part).mkdir(parents=True)
     random = Random(seed)
     fabric = preset.fabric(random)
-    if preset.planting:
+    sized: Mapping[Tenant, Sequence[Sized]] = {}
+    if preset.fill:
+        draw_tenant = partial(_draw_one_tenant, preset, fabric, random)
+        sized = crowd(fabric, preset.fill, preset.edits, chosen, draw_tenant, random)
+        tenants: Sequence[Tenant] = list(sized)
+        _write_witnesses(sized, folder)
+    elif preset.planting:
         fabric, tenants = _plant_tenants(preset, preset.planting, chosen, fabric, random)
     else:
         tenants = chosen.attach(_draw_tenants(preset, fabric, random), fabric)
@@ -47,7 +55,8 @@ def write_workload(
     for case, switches in draw_maintenance(fabric, used, random).items():
         (folder / "maintenance" / f"{case}.json").write_bytes(msgspec.json.encode({"switches": switches}))
     with ProcessPoolExecutor(cores, multiprocessing.get_context("spawn")) as pool:
-        list(pool.map(partial(_write_tenant, family=chosen, fabric=fabric, folder=folder), tenants))
+        write = partial(_write_tenant, family=chosen, fabric=fabric, folder=folder)
+        list(pool.map(write, tenants, [sized.get(tenant, ()) for tenant in tenants]))
 
 
 def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant]:
@@ -64,6 +73,12 @@ def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant
         )
         for number, weight in enumerate(weights)
     ]
+
+
+def _draw_one_tenant(preset: Preset, fabric: Fabric, random: Random, number: int) -> Tenant:
+    pps = preset.pps / preset.deployments * random.lognormvariate(0, 0.6)
+    service = _draw_service(fabric, 100 * (number + 1), pps, random)
+    return Tenant(f"tenant-{number:03}", service, random.randint(*preset.tables), (), random.getrandbits(64))
 
 
 def _draw_edits(tenants: int, preset: Preset, random: Random) -> list[tuple[int, ...]]:
@@ -109,11 +124,46 @@ def _draw_service(fabric: Fabric, first_vni: int, pps: float, random: Random) ->
     return Service(ports, tuple(demand))
 
 
-def _write_tenant(tenant: Tenant, family: Family, fabric: Fabric, folder: Path) -> None:
-    name = tenant.name
-    files = [folder / "deployments" / f"{name}.json"]
-    files += [folder / "edits" / f"{place:04}-{name}.json" for place in tenant.edits]
+def _files_of(tenant: Tenant, folder: Path) -> list[Path]:
+    edits = [folder / "edits" / f"{place:04}-{tenant.name}.json" for place in tenant.edits]
+    return [folder / "deployments" / f"{tenant.name}.json", *edits]
+
+
+def _write_witnesses(sized: Mapping[Tenant, Sequence[Sized]], folder: Path) -> None:
+    (folder / "witness").mkdir()
+    refused = {}
+    for tenant, versions in sized.items():
+        for file, version in zip(_files_of(tenant, folder), versions, strict=True):
+            if isinstance(version.witness, str):
+                refused[file.stem] = version.witness
+                continue
+            chain, placement = version.witness
+            witness = {
+                "metadata_bytes": chain.metadata_bytes,
+                "segments": [{copy.switch: copy.layout for copy in row} for row in placement.copies],
+                "routes": [route for route in placement.routes if route.share],
+            }
+            (folder / "witness" / file.name).write_bytes(msgspec.json.encode(witness))
+    (folder / "expect.json").write_bytes(msgspec.json.encode({"refused": {}, "refused_edits": refused}))
+
+
+def _with_sizes(versions: Iterator[Version], sized: Sequence[Sized]) -> Iterator[Version]:
+    """A program keeps its identity while nothing in it changes, which marks an edit of entries."""
+    drawn = list(itertools.islice(versions, sized[-1].number + 1))
+    program = None
+    for each in sized:
+        if (new := resized(drawn[each.number].program, each.sizes)) != program or program is None:
+            program = new
+        yield replace(drawn[each.number], program=program, files={})
+
+
+def _write_tenant(
+    tenant: Tenant, sized: Sequence[Sized], family: Family, fabric: Fabric, folder: Path
+) -> None:
+    name, files = tenant.name, _files_of(tenant, folder)
     versions = family.versions(tenant, fabric, Random(tenant.seed))
+    if sized:
+        versions = _with_sizes(versions, sized)
     program, paths = None, {}
     for number, (file, version) in enumerate(zip(files, versions, strict=False), 1):
         stem = f"../programs/{name}.v{number}"

@@ -19,6 +19,7 @@ from tasuki.fabric import (
     Port,
     Service,
     StageUse,
+    Switch,
     SwitchModel,
     pack,
     stage_use,
@@ -36,6 +37,7 @@ from tasuki.place import (
     gate,
     route,
 )
+from tasuki.place.network import View
 
 _UNLIMITED = 1e9
 _MOST_MISSES = 12
@@ -120,9 +122,8 @@ class _Planter:
         self._planting = planting
         self._random = random
         self._stages: dict[str, tuple[StageUse, ...]] = {}
-        only_uplinks = {rack.switches[0] for rack in fabric.endpoints.values() if len(rack.switches) == 1}
-        barred = only_uplinks | fabric.cut_switches if planting.live else set()
-        self._hosts = [s for s in fabric.switches.values() if s.model.stages and s.name not in barred]
+        programmable = [switch for switch in fabric.switches.values() if switch.model.stages]
+        self._hosts = loadable_switches(fabric) if planting.live else programmable
         self._pinned: set[str] = set()
 
     def draw_model(self) -> SwitchModel:
@@ -140,7 +141,7 @@ class _Planter:
             pinned.update(row[0] for row in hosts)
         if len(pinned) > self._planting.fill * len(self._hosts):
             return None
-        primary = self._draw_routes(chain, hosts)
+        primary = draw_routes(self._view, chain, hosts, self._random)
         if self._planting.spare_hops is not None:
             max_hops = max(len(each.path) for each in primary) + self._planting.spare_hops
             chain = replace(chain, service=replace(chain.service, max_hops=max_hops))
@@ -183,28 +184,43 @@ class _Planter:
                 used[resource] += sum(stage[resource] for stage in stages.get(switch.name, ()))
         return max(taken / max(1, limit) for taken, limit in zip(used, capacity, strict=True))
 
-    def _draw_routes(self, chain: Chain, hosts: Sequence[Sequence[str]]) -> tuple[Route, ...]:
-        """One route for each demand, through any copies, but through the owner where there are registers."""
-        endpoints = {port.port: port.endpoint for port in chain.service.ports}
-        routes = []
-        for demand in chain.service.demand:
-            nodes, runs = [endpoints[demand.from_port]], []
-            for segment, row in zip(chain.segments, hosts, strict=True):
-                nodes += self._walk(nodes[-1], row[0] if segment.registers else self._random.choice(row))
-                runs.append(len(nodes) - 2)
-            nodes += self._walk(nodes[-1], endpoints[demand.to_port])
-            routes.append(Route(demand.from_port, demand.to_port, 1.0, tuple(nodes[1:-1]), tuple(runs)))
-        return tuple(routes)
 
-    def _walk(self, start: str, goal: str) -> list[str]:
-        """The nodes after `start` on a random shortest path of one link or more."""
-        distances, index = self._view.distances(goal), self._network.index
-        nodes = [start]
-        while goal not in self._fabric.neighbours[nodes[-1]]:
-            choices = sorted(self._view.beside(nodes[-1]))
-            self._random.shuffle(choices)
-            nodes.append(min(choices, key=lambda switch: distances[index[switch]]))
-        return [*nodes[1:], goal]
+def loadable_switches(fabric: Fabric) -> list[Switch]:
+    """Lists the switches with stages that a running cluster can reprogram without dropping traffic."""
+    only_uplinks = {rack.switches[0] for rack in fabric.endpoints.values() if len(rack.switches) == 1}
+    barred = only_uplinks | fabric.cut_switches
+    return [s for s in fabric.switches.values() if s.model.stages and s.name not in barred]
+
+
+def draw_routes(
+    view: View, chain: Chain, hosts: Sequence[Sequence[str]], random: Random
+) -> tuple[Route, ...]:
+    """One route for each demand, through any copies, but through the owner where there are registers."""
+    endpoints = {port.port: port.endpoint for port in chain.service.ports}
+    routes = []
+    heads: dict[int, tuple[list[str], list[int]]] = {}
+    for demand in chain.service.demand:
+        # Only the last segment knows where a packet goes, so a port's routes are the same up to there.
+        if demand.from_port not in heads:
+            nodes, runs = heads[demand.from_port] = [endpoints[demand.from_port]], list[int]()
+            for segment, row in zip(chain.segments, hosts, strict=True):
+                nodes += _walk(view, random, nodes[-1], row[0] if segment.registers else random.choice(row))
+                runs.append(len(nodes) - 2)
+        nodes, runs = heads[demand.from_port]
+        nodes = [*nodes, *_walk(view, random, nodes[-1], endpoints[demand.to_port])]
+        routes.append(Route(demand.from_port, demand.to_port, 1.0, tuple(nodes[1:-1]), tuple(runs)))
+    return tuple(routes)
+
+
+def _walk(view: View, random: Random, start: str, goal: str) -> list[str]:
+    """The nodes after `start` on a random shortest path of one link or more."""
+    distances, index = view.distances(goal), view.network.index
+    nodes = [start]
+    while goal not in view.network.fabric.neighbours[nodes[-1]]:
+        choices = sorted(view.beside(nodes[-1]))
+        random.shuffle(choices)
+        nodes.append(min(choices, key=lambda switch: distances[index[switch]]))
+    return [*nodes[1:], goal]
 
 
 def _with_tight_links(fabric: Fabric, deployments: Sequence[Placed], link_fill: float) -> Fabric:

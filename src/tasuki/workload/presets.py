@@ -17,6 +17,7 @@ class Preset:
 
     A `planting` takes the place of `deployments` and `pps`. The fabric then gets as many deployments as fill
     it so far, and its links are sized round a placement of them all.
+    With a `fill`, it gets as many as take that share of all SRAM, each with its part of `pps`.
     """
 
     fabric: Callable[[Random], Fabric]
@@ -27,6 +28,7 @@ class Preset:
     planting: Planting | None = None
     busy_editors: int = 0
     """So many tenants make half of the edits. With none, all take turns."""
+    fill: float | None = None
 
 
 def _medium(_: Random) -> Fabric:
@@ -42,6 +44,11 @@ def _planted(topology: Callable[[Random], Fabric]) -> Preset:
     return Preset(lambda random: mixed(topology(random), random), 0, (40, 140), 0, 200, Planting())
 
 
+def _full(fabric: Callable[[Random], Fabric], *, edits: int = 300) -> Preset:
+    """SRAM is 80% full, and links have room to spare."""
+    return Preset(fabric, 100, (50, 150), 100_000, edits, fill=0.8)
+
+
 PRESETS: Mapping[str, Preset] = {
     "tiny": Preset(lambda _: clos(), 2, (30, 50), 2_000, 4),
     "small": Preset(lambda _: clos(pods=4, racks=3, spines=4, model=_SLOW), 5, (50, 120), 20_000, 30),
@@ -50,6 +57,10 @@ PRESETS: Mapping[str, Preset] = {
     "wan": Preset(lambda random: wan(30, random, model=_SLOW), 8, (50, 200), 100_000, 48),
     "planted-clos": _planted(lambda _: clos(pods=6, racks=4, planes=3, spines=3)),
     "planted-wan": _planted(lambda random: wan(36, random)),
+    "full-small": _full(lambda _: clos(pods=6, racks=2, spines=2, model=_SLOW), edits=50),
+    "full-clos": _full(lambda _: clos(pods=12, racks=9, planes=4, spines=10, model=_SLOW)),
+    "full-mixed": _full(lambda random: mixed(_medium(random), random)),
+    "full-wan": _full(lambda random: wan(40, random, model=_SLOW)),
     "kestrel": Preset(_kestrel, 60, (50, 400), 3_000_000, 360),
     "crowd": Preset(_kestrel, 600, (20, 40), 3_000_000, 1000, busy_editors=5),
     "giant": Preset(

@@ -35,9 +35,7 @@ _MOST_TABLES_PACKED_EXACTLY = 32
 
 def totals(needs: Needs) -> Totals:
     """Adds up what a segment needs of each resource."""
-    sram_blocks = sum(table.sram_blocks for table in needs.tables) + sum(a.sram_blocks for a in needs.arrays)
-    tcam_blocks = sum(table.tcam_blocks for table in needs.tables)
-    return np.array([len(needs.tables), sram_blocks, tcam_blocks, len(needs.arrays)], dtype=np.float64)
+    return np.array(needs.totals(), dtype=np.float64)
 
 
 def totals_in_use(network: Network, occupancy: Occupancy) -> Totals:

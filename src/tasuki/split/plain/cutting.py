@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 
 from tasuki import p4
-from tasuki.fabric import array_need, needs_of, table_blocks
+from tasuki.fabric import Needs, array_need, needs_of, table_blocks
 from tasuki.fabric.cost import control_flow, members, table_dependencies
 from tasuki.split import search
 from tasuki.split.plain.liveness import LENGTH, PORT, Cut, Liveness
@@ -21,7 +21,7 @@ class PlainSplitter:
 
     def __init__(self, program: p4.Program, limits: Limits) -> None:
         self._limits, self._outline = limits, outline_of(program)
-        self.program = self._outline.program
+        self.program, self.end = self._outline.program, self._outline.end
         self._liveness = Liveness(self._outline)
         barred = set(self._barred_places())
         self.cuts = {place: cut for place, cut in self._liveness.cuts().items() if place not in barred}
@@ -42,13 +42,13 @@ class PlainSplitter:
     def fit(self, places: Sequence[int]) -> bool:
         """Whether the segments fit as they are written. Their glue can add to what the source needs."""
         for ends in _spans(places):
-            if not self._limits.holds(needs_of(self._program(*ends))):
+            if not self._limits.holds(needs_of(self.program_between(*ends))):
                 self._misfits.add(ends)
                 return False
         return len(places) < (self._limits.max_segments or len(places) + 1)
 
     def programs(self, places: Sequence[int]) -> list[p4.Program]:
-        return [self._program(*ends) for ends in _spans(places)]
+        return [self.program_between(*ends) for ends in _spans(places)]
 
     def carried_values(self, place: int) -> list[CarriedValue]:
         cut, program = self.cuts[place], self._outline.program
@@ -98,11 +98,16 @@ class PlainSplitter:
             if any(map(_must_come_last, p4.statements_in(table))):
                 yield from range(place + 1, self._outline.end + 1)
 
-    def _program(self, first: int, stop: int | None) -> p4.Program:
+    def program_between(self, first: int, stop: int | None) -> p4.Program:
         if (first, stop) not in self._written:
             incoming, outgoing = self.cuts[first] if first else Cut(0), self.cuts[stop] if stop else None
             self._written[first, stop] = segment_program(self._outline, self._liveness, incoming, outgoing)
         return self._written[first, stop]
+
+    def source_needs(self, first: int, stop: int) -> Needs:
+        """What the steps between two places need in the source. That is far quicker than to write them."""
+        graph, places = self._source_graph
+        return graph.needs(unit for unit, place in enumerate(places) if first <= place < stop)
 
     def _fewest_cuts(self, most_bytes: int) -> list[int] | None:
         """Takes each segment as far as it goes, by what its tables need in the source."""
