@@ -18,7 +18,7 @@ from random import Random
 from benchmarks.control.planted import SHAPES
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain
-from tasuki.rollout import Build, Receipt, intent, maintenance_progress, reconciler
+from tasuki.rollout import DEFAULT_POLICY, Build, Policy, Receipt, intent, maintenance_progress, reconciler
 from tasuki.workload import draw_chain, plant, redraw_segment
 from tests.rollout.scenario import Scenario
 from tests.simulator.control import Leader
@@ -100,14 +100,14 @@ class Churn(Scenario):
     leader_type = TimedLeader
     tick_s = 0.05
 
-    def __init__(self, fabric: Fabric, random: Random) -> None:
+    def __init__(self, fabric: Fabric, random: Random, policy: Policy = DEFAULT_POLICY) -> None:
         self.record = Record()
         self._random = random
         self._chains: dict[str, Chain] = {}
         self._unanswered = 0
         self._not_yet_live: list[tuple[str, int, float, str]] = []
         self._edits_per_s = 0.0
-        super().__init__(fabric)
+        super().__init__(fabric, policy)
 
     def send_packets(self) -> None:
         """None are sent. This is called in every tick, which is when versions are seen to be live."""
