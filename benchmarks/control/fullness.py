@@ -91,7 +91,10 @@ class FullFabric(Churn):
         while state == "draining" and self.now_s < asked_s + LONGEST_WAIT_S:
             self.tick(self.send_packets)
             state = maintenance_progress(self.situation, self.leader.state.maintenance["m"]).state
-        took_s, stuck = self.now_s - asked_s, sum(bool(d.stuck) for d in self.leader.state.deployments.values())
+        took_s, stuck = (
+            self.now_s - asked_s,
+            sum(bool(d.stuck) for d in self.leader.state.deployments.values()),
+        )
         self.change(intent.end_maintenance, "m", "operator")
         self.wait(5)
         return f"drain {case}, {len(switches)} switches: {state} after {took_s:.1f} s, {stuck} could not move"

@@ -1,6 +1,7 @@
 """The HTTP API's documents, shared by server and client. Times are seconds since 1970."""
 
 from tasuki.api.base import NAME_PATTERN, PROBLEM_MEDIA_TYPE, Document, Problem, Reason, RefusedError
+from tasuki.api.capacity import Capacity, DomainCapacity, Loss, ResourceCapacity, TenantCapacity
 from tasuki.api.cluster import (
     Caller,
     Cluster,
@@ -23,6 +24,7 @@ from tasuki.api.deployments import (
     Footprint,
     Plan,
     PlannedMove,
+    PlansRequest,
     Port,
     Route,
     Routes,
@@ -93,6 +95,7 @@ __all__ = [
     "BlockedSwitch",
     "BrokenLink",
     "Caller",
+    "Capacity",
     "CaptureRequest",
     "CapturedPacket",
     "CarriedValue",
@@ -104,6 +107,7 @@ __all__ = [
     "Deployment",
     "DeploymentRequest",
     "Document",
+    "DomainCapacity",
     "DropSample",
     "DropSampleRequest",
     "DropSamples",
@@ -130,6 +134,7 @@ __all__ = [
     "LinkEnds",
     "LinkLoad",
     "Lookup",
+    "Loss",
     "Machine",
     "MachineOrders",
     "MachineReport",
@@ -140,6 +145,7 @@ __all__ = [
     "NewTenant",
     "Plan",
     "PlannedMove",
+    "PlansRequest",
     "Port",
     "Problem",
     "Reason",
@@ -148,6 +154,7 @@ __all__ = [
     "Register",
     "Reprogramming",
     "Resource",
+    "ResourceCapacity",
     "Role",
     "Rollout",
     "RolloutState",
@@ -165,6 +172,7 @@ __all__ = [
     "TableKey",
     "TableSummary",
     "Tenant",
+    "TenantCapacity",
     "TenantRequest",
     "Trace",
     "TraceRequest",

@@ -186,6 +186,12 @@ class PlannedMove(Document):
     """Those that would be reprogrammed for it."""
 
 
+class PlansRequest(Input):
+    """Each is planned as if those before it that fit were live. Each needs its `name`."""
+
+    deployments: list[DeploymentRequest] = Field(min_length=1, max_length=1000)
+
+
 class Plan(Document):
     """What submitting a deployment would do. With `reasons` it would be refused, and has no `after`."""
 

@@ -56,6 +56,8 @@ class Fabric(Document):
     switches: tuple[FabricSwitch, ...]
     links: tuple[Link, ...]
     endpoints: tuple[FabricEndpoint, ...]
+    reserve_percent: float | None = Field(default=None, exclude_if=lambda percent: percent is None)
+    """Of the switches' room, held back for maintenance and for a lost domain."""
 
 
 class Endpoint(Document):

@@ -121,6 +121,13 @@ class Client:
     def plan(self, name: str, body: bytes) -> api.Plan:
         return self._ask(api.Plan, Request("POST", _path("deployments", name, "plan"), SOLVE_TIMEOUT_S, body))
 
+    def plan_together(self, bodies: Mapping[str, bytes]) -> list[api.Plan]:
+        """Plan each deployment, by its name, as if those before it that fit were live."""
+        keys = {name: msgspec.json.decode(body, type=dict[str, msgspec.Raw]) for name, body in bodies.items()}
+        content = msgspec.json.encode({"deployments": [{**own, "name": name} for name, own in keys.items()]})
+        timeout_s = len(bodies) * SOLVE_TIMEOUT_S
+        return self._ask(list[api.Plan], Request("POST", _path("plans"), timeout_s, content))
+
     def wait_until_live(
         self,
         name: str,
@@ -292,6 +299,9 @@ class Client:
 
     def switches(self) -> list[api.Switch]:
         return self._get(list[api.Switch], "switches")
+
+    def capacity(self) -> api.Capacity:
+        return self._get(api.Capacity, "capacity", timeout_s=SOLVE_TIMEOUT_S)
 
     def endpoint(self, name: str) -> api.Endpoint:
         return self._get(api.Endpoint, "endpoints", name)

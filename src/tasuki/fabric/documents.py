@@ -3,6 +3,7 @@
 import difflib
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import replace
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -51,7 +52,7 @@ class _Endpoint(msgspec.Struct):
     switches: Annotated[list[str], msgspec.Meta(min_length=1)]
 
 
-class _Fabric(msgspec.Struct):
+class _Fabric(msgspec.Struct, omit_defaults=True):
     name: str
     metadata_budget_bytes: _Positive
     mtu_bytes: Annotated[int, msgspec.Meta(ge=64, le=65535)]
@@ -59,6 +60,7 @@ class _Fabric(msgspec.Struct):
     switches: Annotated[list[_Switch], msgspec.Meta(min_length=1)]
     links: list[_Link]
     endpoints: list[_Endpoint]
+    reserve_percent: Annotated[float, msgspec.Meta(ge=0, lt=100)] | None = None
 
 
 class _Port(msgspec.Struct, omit_defaults=True):
@@ -135,7 +137,8 @@ def load_fabric(document: bytes | Mapping[str, Any]) -> Fabric:
             _require_known(name, switches, f"fabric.endpoints[{index}]: there is no switch")
     links = tuple(Link(link.a, link.b, link.mbps) for link in read.links)
     endpoints = {e.name: Endpoint(e.name, tuple(e.switches)) for e in read.endpoints}
-    return Fabric(read.name, read.metadata_budget_bytes, read.mtu_bytes, switches, links, endpoints)
+    fabric = Fabric(read.name, read.metadata_budget_bytes, read.mtu_bytes, switches, links, endpoints)
+    return replace(fabric, reserve_percent=read.reserve_percent)
 
 
 def dump_fabric(fabric: Fabric) -> bytes:
@@ -150,6 +153,7 @@ def dump_fabric(fabric: Fabric) -> bytes:
             [_Switch(s.name, s.model.name, s.domain) for s in fabric.switches.values()],
             [_Link(link.a, link.b, link.mbps) for link in fabric.links],
             [_Endpoint(e.name, list(e.switches)) for e in fabric.endpoints.values()],
+            fabric.reserve_percent,
         )
     )
 

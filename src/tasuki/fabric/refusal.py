@@ -20,8 +20,8 @@ class Reason:
 
     @property
     def is_of_the_code(self) -> bool:
-        """Whether the program's code is at fault, so that no other room, split or time would help."""
-        return self.code in ("unsupported", "packet_work")
+        """Whether the program itself is at fault, so that no other room, split or time would help."""
+        return self.code in ("unsupported", "packet_work", "reserve")
 
 
 @dataclass(frozen=True, slots=True)

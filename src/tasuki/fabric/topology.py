@@ -99,7 +99,7 @@ class Fabric:
 
     No new route may cross one of the `drained_links`. The `slowed_links` may still be given more than their
     speed. `machines` names the machine that runs each node. Only the planner's fabric has any of these three,
-    and a fabric file does not.
+    and a fabric file does not. Tenants may not grow into the last `reserve_percent` of the switches' room.
     """
 
     name: str
@@ -111,6 +111,7 @@ class Fabric:
     drained_links: frozenset[frozenset[str]] = frozenset()
     slowed_links: frozenset[frozenset[str]] = frozenset()
     machines: Mapping[str, str] = field(default_factory=dict, compare=False)
+    reserve_percent: float | None = None
 
     def on_machines(self, machines: Mapping[str, str]) -> "Fabric":
         """Return the same fabric, with its nodes on these machines."""

@@ -15,6 +15,7 @@ from tasuki.place import Attempt, Chain, Placement, each_copy, first_limits, nex
 from tasuki.rollout import intent, making_room, rest, tenancy
 from tasuki.rollout.candidates import Candidate, Candidates, try_out, were_all_accepted
 from tasuki.rollout.fairness import quota_of
+from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import is_outgrown, misfits
 from tasuki.rollout.jobs import (
     Compiled,
@@ -94,6 +95,8 @@ class Submission:
     clears_arrays: bool = False
     has_a_file: bool = True
     """A controller's version that keeps the entries has none: its document says nothing of rows."""
+    after: tuple["Proposal", ...] = ()
+    """A dry run takes these for live."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,7 +105,17 @@ class Proposal:
 
     build: Build
     placement: Placement
+    edit: intent.Edit
     moves: tuple[PlannedMove, ...] = ()
+
+    def suppose_live(self, draft: Situation) -> None:
+        """Edit a draft of the fabric at rest, as if this had been carried out."""
+        state, edit = draft.state, self.edit
+        for move in self.moves:
+            if other := state.deployments.get(move.deployment):
+                rest.suppose_live(draft, other, move.version, move.compiled.build, move.placement)
+        new = Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
+        rest.suppose_live(draft, state.deployments.get(new.id, new), edit.version, self.build, self.placement)
 
 
 @dataclass(frozen=True, slots=True)
@@ -235,6 +248,13 @@ class Admission:
 
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but store nothing."""
+        if submission.after:
+            draft = rest.at_rest(self._now())
+            for proposal in submission.after:
+                proposal.suppose_live(draft)
+            return (
+                yield from Admission(lambda: draft, self._splitters).dry_run(replace(submission, after=()))
+            )
         edit = self._edit(submission)
         self._check_quota(submission)
         subject, tried = _subject(edit, submission), []
@@ -255,7 +275,7 @@ class Admission:
             )
             if isinstance(outcome, Refusal):
                 return outcome
-            return Proposal(build, outcome.target(outcome.deployments[edit.deployment]).placement)
+            return Proposal(build, outcome.target(outcome.deployments[edit.deployment]).placement, edit)
 
         yield from self._check_ports(edit, submission)
         outcome = yield from self.first_split_that_fits(subject, propose)
@@ -263,7 +283,7 @@ class Admission:
             room_maker = self.room_maker(subject, decide)
             for build in _worth_making_room_for(tried):
                 if plan := (yield from room_maker.plan(build)):
-                    return Proposal(build, plan.placement, plan.moves)
+                    return Proposal(build, plan.placement, edit, plan.moves)
         return outcome
 
     # Checking
@@ -587,6 +607,8 @@ def find_placement(
     situation: Situation,
 ) -> Placement | Refusal:
     """Place an edit or a move, and give up one precaution after another if it does not fit."""
+    if move is None and (reasons := reserve_faults(situation, deployment, chain)):
+        return Refusal(reasons)
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
     placement = job.run(network)
     earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}

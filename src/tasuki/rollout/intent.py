@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Placed, Placement, gate
+from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RESTART, RETIREMENT
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -146,6 +147,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     check_vnis(state, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
+    if reasons := reserve_faults(given, edit.deployment, build.chain):
+        return Refusal(reasons)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
     is_held = deployment.paused or edit.pauses

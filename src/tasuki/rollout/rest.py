@@ -8,12 +8,13 @@ stands back, and detours end at once. Without that, steady edits would never let
 from collections.abc import Callable
 from dataclasses import replace
 
+from tasuki.place import Placement
 from tasuki.rollout.indexed import Stamp
 from tasuki.rollout.jobs import Outcome, Procedure, until
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.room import wanted_by, wanted_segments
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Release, Stage
+from tasuki.rollout.state import Build, Deployment, Generation, Release, Stage
 
 
 def what_is_back(situation: Situation, generation: Generation) -> set[str]:
@@ -99,6 +100,21 @@ def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placed
         for switch, segment in wanted_by(None, new):
             pipeline = state.node(switch).pipeline
             draft.update_node(switch, pipeline=replace(pipeline, segments=(*pipeline.segments, segment)))
+
+
+def suppose_live(
+    draft: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
+) -> None:
+    """Edit a draft as if a version had been rolled out to this placement, and all else of it had gone."""
+    state, release = draft.state, Release(0, version, build, placement, draft.now_s)
+    for generation in state.generations_of(deployment.id):
+        del state.generations[generation.number]
+    afresh = Deployment(
+        deployment.id, deployment.name, deployment.tenant, version, release.serial, release.serial
+    )
+    state.deployments[afresh.id], state.releases[release.serial] = afresh, release
+    suppose_moved(draft, afresh, release, release)
+    del state.releases[release.serial]
 
 
 def until_free(

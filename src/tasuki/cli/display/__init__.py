@@ -22,13 +22,16 @@ from tasuki.cli.display.fabric import (
     switch,
     switches,
     tenants,
+    waves,
 )
 from tasuki.cli.display.hardware import fabric_change, fabric_plan, fabric_refusal, machines
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
+from tasuki.cli.display.room import capacity
 from tasuki.cli.display.words import plain
 
 __all__ = [
     "Overview",
+    "capacity",
     "counters",
     "deployment",
     "differences",
@@ -58,4 +61,5 @@ __all__ = [
     "tenants",
     "trace",
     "versions",
+    "waves",
 ]

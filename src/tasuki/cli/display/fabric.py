@@ -7,7 +7,7 @@ from rich.text import Text
 from tasuki import api
 from tasuki.cli.display.words import Cell, Lines, counted, facts, few, indented, plain, reasons, state, table
 
-_HEADINGS: Mapping[api.Resource, str] = {
+HEADINGS: Mapping[api.Resource, str] = {
     "stages": ">STAGES",
     "table_slots": ">TABLES",
     "sram_blocks": ">SRAM",
@@ -25,11 +25,11 @@ def _use(use: api.Use) -> Text:
 def switches(found: Sequence[api.Switch], *, with_idle: bool) -> Lines:
     listed = [s for s in found if with_idle or s.deployments or s.state != "in_service"]
     rows: list[list[Cell]] = [
-        [s.name, state(s.state), *(_use(s.resources[name]) for name in _HEADINGS), few(s.deployments, 3)]
+        [s.name, state(s.state), *(_use(s.resources[name]) for name in HEADINGS), few(s.deployments, 3)]
         for s in listed
     ]
     if rows:
-        yield table(("SWITCH", "STATE", *_HEADINGS.values(), "RUNS"), rows)
+        yield table(("SWITCH", "STATE", *HEADINGS.values(), "RUNS"), rows)
     if idle := len(found) - len(listed):
         yield Text(
             f"{counted(idle, 'switch', 'switches')} in service with nothing to run: --all lists them.", "dim"
@@ -50,7 +50,7 @@ def switch(shown: api.SwitchDetail) -> Lines:
     if shown.stages:
         yield ""
         rows: list[list[Cell]] = [[n, *map(_use, stage.values())] for n, stage in enumerate(shown.stages)]
-        yield table((">STAGE", *(_HEADINGS[name] for name in shown.stages[0])), rows)
+        yield table((">STAGE", *(HEADINGS[name] for name in shown.stages[0])), rows)
 
 
 def endpoints(found: Sequence[api.Endpoint]) -> Lines:
@@ -97,6 +97,15 @@ def maintenance_plan(shown: api.MaintenancePlan) -> Lines:
         yield plain(f"{name} would drop the packets of {counted(len(why), 'pair')} of ports:", "red")
         yield from reasons(why[:1])
     yield Text("Nothing has changed.", "dim")
+
+
+def waves(found: Sequence[Sequence[str]], blocked: Sequence[api.BlockedSwitch], *, is_dry_run: bool) -> Lines:
+    switches = counted(sum(map(len, found)), "switch", "switches")
+    verb = "would go" if is_dry_run else "went"
+    yield Text(f"{switches} {verb} through maintenance, in {counted(len(found), 'wave')}.", "bold")
+    if is_dry_run and found:
+        yield table((">WAVE", "SWITCHES"), ((n, ", ".join(wave)) for n, wave in enumerate(found, 1)))
+    yield from _blocked(blocked, "cannot be drained safely, even alone")
 
 
 def _blocked(found: Sequence[api.BlockedSwitch], verdict: str) -> Lines:

@@ -2,7 +2,17 @@
 
 import typer
 
-from tasuki.cli.remote import connect, deployments, entries, fabric, hardware, programs, rollout, tenants
+from tasuki.cli.remote import (
+    capacity,
+    connect,
+    deployments,
+    entries,
+    fabric,
+    hardware,
+    programs,
+    rollout,
+    tenants,
+)
 
 app = typer.Typer()
 app.add_typer(deployments.app)
@@ -11,6 +21,7 @@ app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
 app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)
 app.add_typer(fabric.app)
+app.add_typer(capacity.app)
 app.add_typer(hardware.app)
 app.add_typer(tenants.app, name="tenant", rich_help_panel=fabric.PANEL)
 

@@ -19,6 +19,7 @@ PANEL = "Deploy programs"
 
 app = typer.Typer()
 
+Files = Annotated[list[Path], typer.Argument(help="Deployments, as JSON or YAML.", dir_okay=False)]
 Rename = Annotated[str | None, typer.Option("--name", help="Instead of the name in the file.")]
 Wait = Annotated[bool, typer.Option("--wait", help="Return only once it is live.")]
 
@@ -56,7 +57,7 @@ def init(
 @remote
 def apply(
     session: "Session",
-    files: Annotated[list[Path], typer.Argument(help="Deployments, as JSON or YAML.", dir_okay=False)],
+    files: Files,
     name: Rename = None,
     wait: Wait = False,
     base_version: Annotated[
@@ -136,26 +137,35 @@ def submit(
 @remote
 def plan(
     session: "Session",
-    file: Annotated[Path, typer.Argument(help="A deployment, as JSON or YAML.", dir_okay=False)],
+    files: Files,
     name: Rename = None,
 ) -> None:
-    """Show what `apply` would do, and change nothing. Exits with 3 if it would be refused.
+    """Show what `apply` would do, and change nothing. Exits with 3 if any would be refused.
 
-    Example:
+    Of several files, each is planned as if those before it that fit were live.
+
+    Examples:
       tasuki plan firewall.yaml
+      tasuki plan deployments/*.json
     """
     from tasuki.cli import display
     from tasuki.client.changes import changes_from_live, discards
     from tasuki.client.files import read_deployment
 
+    client = session.client
     with session.progress("Splitting and placing"):
-        name, body = read_deployment(file, name=name)
-        planned = session.client.plan(name, body)
-        changes = (
-            [] if planned.reasons else [*changes_from_live(session.client, name, body), *discards(planned)]
-        )
-    session.show({**planned.model_dump(), "changes": changes}, lambda _: display.plan(planned, changes))
-    if planned.reasons:
+        bodies = dict(read_deployment(file, name=name) for file in files)
+        if len(bodies) < len(files):
+            raise typer.BadParameter("each file must be of another deployment")
+        plans = client.plan_together(bodies) if files[1:] else [client.plan(*each) for each in bodies.items()]
+    for planned, (each, body) in zip(plans, bodies.items(), strict=True):
+        changes = [] if planned.reasons else [*changes_from_live(client, each, body), *discards(planned)]
+        lines = display.plan(planned, changes)
+        session.show({**planned.model_dump(), "changes": changes}, lambda _: lines)  # noqa: B023
+    refused = [planned.name for planned in plans if planned.reasons]
+    if files[1:] and not session.as_json:
+        session.say(None, f"{len(plans) - len(refused)} of {len(plans)} fit together.")
+    if refused:
         raise typer.Exit(ExitCode.REFUSED)
 
 

@@ -46,7 +46,7 @@ def switches(
     from tasuki.cli import display
 
     found = session.client.switches()
-    chosen = _matching(found, patterns) if patterns else found
+    chosen = matching(found, patterns) if patterns else found
     if patterns == [chosen[0].name]:
         session.show(session.client.switch(chosen[0].name), display.switch)
     else:
@@ -96,7 +96,7 @@ def drain(
     patterns = [*(patterns or ()), *(read_switches(file) if file else ())]
     if not (patterns or link):
         raise typer.BadParameter("name some switches, or give --file or --link")
-    names = [switch.name for switch in _matching(session.client.switches(), patterns)]
+    names = [switch.name for switch in matching(session.client.switches(), patterns)]
     links = [api.LinkEnds(a=a, b=b) for a, _, b in (each.partition(",") for each in link or ())]
     wanted = api.MaintenanceRequest(switches=names, links=links, allow_drops=allow_drops)
     name = name or _unused_name(session, file.stem if file else [*names, *(link or ())][0], wanted)
@@ -209,7 +209,7 @@ def audit(
     session.show(found, display.events)
 
 
-def _matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switch]":
+def matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switch]":
     """A switch's own name means that switch alone, even if it is also the name of a domain."""
     by_name = {switch.name: switch for switch in known}
     chosen: dict[str, api.Switch] = {}

@@ -34,6 +34,7 @@ def _unparsed_body(model: str) -> dict[str, Any]:
 
 
 DEPLOYMENT_BODY = _unparsed_body("DeploymentRequest")
+PLANS_BODY = _unparsed_body("PlansRequest")
 FABRIC_BODY = _unparsed_body("Fabric")
 WRITE_BODY = _unparsed_body("WriteRequest")
 
@@ -60,7 +61,10 @@ def describe(app: FastAPI) -> dict[str, Any]:
 
 def _add_components(components: dict[str, Any]) -> None:
     _, added = models_json_schema(
-        [(model, "validation") for model in (api.DeploymentRequest, api.WriteRequest, api.Problem)],
+        [
+            (model, "validation")
+            for model in (api.DeploymentRequest, api.PlansRequest, api.WriteRequest, api.Problem)
+        ],
         ref_template=_REFERENCE,
     )
     schemas = components["schemas"] | added["$defs"]

@@ -20,7 +20,7 @@ from typing import Any
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
-from tasuki.place import Network
+from tasuki.place import Network, reserve
 from tasuki.rollout import accounts, generations, intent, losses
 from tasuki.rollout.hardware.misfits import (
     conflicts,
@@ -166,6 +166,8 @@ def summary(old: Fabric, new: Fabric) -> str:
         parts.append(f"budget from {old.metadata_budget_bytes} to {new.metadata_budget_bytes} bytes")
     if old.mtu_bytes != new.mtu_bytes:
         parts.append(f"MTU from {old.mtu_bytes} to {new.mtu_bytes} bytes")
+    if old.reserve_percent != new.reserve_percent:
+        parts.append(f"reserve from {reserve.held_back_share(old):.0%} to {reserve.held_back_share(new):.0%}")
     return ", ".join(parts) or "only names, domains or order"
 
 

@@ -16,6 +16,7 @@ from tasuki.control.http.routes import (
 ROUTERS = (
     deployments.router,
     submissions.router,
+    submissions.plans_router,
     entries.router,
     programs.router,
     maintenance.router,

@@ -3,23 +3,26 @@
 import asyncio
 import secrets
 import time
+from collections import Counter
 from dataclasses import replace
 from typing import Annotated
 
+import msgspec
 from fastapi import APIRouter, Header, Path, Query, Request, Response
 
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
-from tasuki.control.http.openapi import DEPLOYMENT_BODY
+from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.leader import Document
 from tasuki.control.request import check_deliveries
 from tasuki.control.submitting import dry_run, submit
-from tasuki.errors import NotFoundError
+from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
-from tasuki.rollout import Submission, intent, reconciler, version_key
+from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
+plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=SubmissionRoute)
 
 LONGEST_KEY = 255
 LONGEST_MESSAGE = 500
@@ -92,8 +95,45 @@ async def restore_version(
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)
 async def plan_deployment(name: Name, request: Request, context: Context) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
-    wanted, document = await _read(context, name, await request.body(), is_sent=True)
-    tried = await dry_run(context.leader, wanted, document)
+    return await _plan(context, name, await request.body(), [])
+
+
+class _Several(msgspec.Struct, forbid_unknown_fields=True):
+    deployments: Annotated[list[msgspec.Raw], msgspec.Meta(min_length=1, max_length=1000)]
+
+
+class _Named(msgspec.Struct):
+    name: str
+
+
+@plans_router.post("", openapi_extra=PLANS_BODY)
+async def plan_deployments(request: Request, context: Context) -> list[api.Plan]:
+    """What submitting these would do, one after another. Nothing changes."""
+    try:
+        bodies = msgspec.json.decode(await request.body(), type=_Several).deployments
+        names = [msgspec.json.decode(body, type=_Named).name for body in bodies]
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InputError(f"The body must list `deployments`, each with its name: {error}.") from error
+    [(name, count)] = Counter(map(context.full_name, names)).most_common(1)
+    if count > 1:
+        raise InputError(f"The deployment {name} is given {count} times.")
+    plans, earlier = [], list[Proposal]()
+    for name, body in zip(names, bodies, strict=True):
+        # Each gets as long as a request of its own would.
+        plans.append(
+            await _plan(
+                replace(context, arrived_s=context.leader.situation().now_s), name, bytes(body), earlier
+            )
+        )
+    return plans
+
+
+async def _plan(context: RequestContext, name: str, body: bytes, earlier: list[Proposal]) -> api.Plan:
+    """Plan a version as if the `earlier` ones were live, and add it to those if it fits."""
+    wanted, document = await _read(context, name, body, is_sent=True)
+    tried = await dry_run(context.leader, replace(wanted, after=tuple(earlier)), document)
+    if isinstance(tried.outcome, Proposal):
+        earlier.append(tried.outcome)
     plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
     return plan.model_copy(update={"discarded": tried.discarded})
 

@@ -1,0 +1,35 @@
+"""Holds a new version against the room that the fabric keeps back, which `place/reserve.py` explains."""
+
+from tasuki.fabric import Reason, StageUse
+from tasuki.place import Chain, Network, reserve
+from tasuki.rollout.indexed import cached_while_alive
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, State
+
+_charge_of = cached_while_alive(reserve.charge_of)
+
+
+def reserve_faults(situation: Situation, deployment: str, chain: Chain) -> tuple[Reason, ...]:
+    """Say why a deployment may not grow to this chain."""
+    capacity, kept = _capacity_and_reserve(situation.network)
+    state, wanted = situation.state, _charge_of(chain)
+    known = state.deployments.get(deployment)
+    before = charge(state, known) if known else StageUse()
+    if not any(kept) or all(new <= old for new, old in zip(wanted, before, strict=True)):
+        return ()
+    others = reserve.total(charge(state, each) for each in state.deployments.values() if each is not known)
+    return reserve.growth_faults(capacity, kept, wanted=wanted, before=before, others=others)
+
+
+def charge(state: State, deployment: Deployment) -> StageUse:
+    """Return that of its latest version. A pause may keep a larger one for good, which then counts."""
+    target = state.release(deployment.target)
+    serving = state.release(deployment.serving) if deployment.paused else None
+    if target and serving:
+        return StageUse(*map(max, _charge_of(target.chain), _charge_of(serving.chain)))
+    return _charge_of(target.chain) if target else StageUse()
+
+
+@cached_while_alive
+def _capacity_and_reserve(network: Network) -> tuple[StageUse, StageUse]:
+    return reserve.capacity_of(network.fabric.switches.values()), reserve.held_back(network.fabric)
