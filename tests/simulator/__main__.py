@@ -14,6 +14,7 @@ from tests.simulator.paths import ReturningWorld
 from tests.simulator.promises import LOSS, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.registers import RegisterWorld
+from tests.simulator.silence import SilentWorld
 from tests.simulator.stops import StoppingWorld
 from tests.simulator.unheard import UnheardWorld
 from tests.simulator.verdicts import FORK, REORDER, UNDONE
@@ -25,6 +26,7 @@ WORLDS = {
     "copies": (CopyingWorld, "they write, and programs make copies and passes"),
     "paths": (ReturningWorld, "each packet that has a path must arrive"),
     "lasting": (LastingWorld, "faults do not heal, and racks may be idle"),
+    "silence": (SilentWorld, "a machine falls silent, may be given up, and returns"),
     "refits": (RefittingWorld, "the fabric changes, and machines are upgraded"),
     "stops": (StoppingWorld, "the cluster is stopped, started and restored"),
     "liveness": (PatientWorld, "one operation at a time, with rest between"),

@@ -9,7 +9,7 @@ from itertools import pairwise
 from tasuki.fabric import Fabric, Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import MARKER, Records, record, split_records
-from tasuki.rollout import Build, Generation, Stage, State, packet_counts
+from tasuki.rollout import Build, Deployment, Generation, Stage, State, packet_counts
 from tasuki.wire.p4runtime.externs import BankKey
 from tests.simulator import verdicts
 from tests.simulator.histories import Histories, Write
@@ -65,6 +65,8 @@ class Packet:
     at_endpoint: Sighting | None = None
     at_first_switch: Sighting | None = None
     is_copy: bool = False
+    given_up_with: frozenset[str] = frozenset()
+    """If the operator had wrongly said that its rack was off, the racks on that side of the cut."""
 
 
 @dataclass
@@ -97,6 +99,9 @@ class Promises:
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
+        self.reachable: dict[str, dict[int, int]] = defaultdict(dict)
+        """By deployment and port, the latest `reachable_version` that was stored without naming that port."""
+        self.given_up_racks: set[str] = set()
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.met: dict[str, list[Packet]] = defaultdict(list)
         self.killed_boots: set[str] = set()
@@ -113,9 +118,10 @@ class Promises:
 
     def datagram(self, deployment: str, port: Port, to_port: int, source: int = 0) -> bytes:
         serial, now_s, flow = len(self.packets), self.histories.now_s, (port.endpoint, port.vni, source)
-        self.packets.append(
-            Packet(deployment, port.endpoint, port.vni, to_port, self.live[deployment], serial, now_s, flow)
-        )
+        oldest = max(self.live[deployment], self.reachable[deployment].get(port.port, 0))
+        self.packets.append(Packet(deployment, port.endpoint, port.vni, to_port, oldest, serial, now_s, flow))
+        if port.endpoint in self.given_up_racks:
+            self.packets[-1].given_up_with = frozenset(self.given_up_racks)
         return record(0, struct.pack("!II8xII", 1 << 27, port.vni << 8, source, serial))
 
     def _packet(self, frame: bytes) -> Packet:
@@ -154,9 +160,8 @@ class Promises:
         self.arrivals.append(packet)
         for write in packet.writes:
             self.histories.show(write)
-        allowed = [
-            b for version, b in self.stored[packet.deployment].items() if version >= packet.oldest_allowed
-        ]
+        oldest = 0 if port.endpoint in packet.given_up_with else packet.oldest_allowed
+        allowed = [b for version, b in self.stored[packet.deployment].items() if version >= oldest]
         right = any(
             packet.trail == list(zip(b.programs, b.banks, strict=True)) and port in b.chain.service.ports
             for b in allowed
@@ -206,6 +211,18 @@ class Promises:
                 )
             if deployment.live_version:
                 self.live[deployment.id] = deployment.live_version
+            if deployment.reachable_version:
+                self._note_reachable(state, deployment)
+
+    def _note_reachable(self, state: State, deployment: Deployment) -> None:
+        version, by_port = deployment.reachable_version, self.reachable[deployment.id]
+        floor = max([deployment.live_version or 0, *by_port.values()])
+        expect(floor <= version <= deployment.version, ONE_VERSION, f"{deployment} was reachable at {floor}")
+        is_explained = deployment.unreachable_ports or version == deployment.live_version
+        expect(is_explained, ONE_VERSION, f"no port is named that holds {deployment} back")
+        for port in (port for each in state.releases_of(deployment) for port in each.chain.service.ports):
+            if port.port not in deployment.unreachable_ports:
+                by_port[port.port] = version
 
     def check_links(self, state: State, fabric: Fabric) -> None:
         """Unless a node has failed, no link is asked for more than it has, whoever has flipped so far."""

@@ -40,7 +40,7 @@ def begins_before_the_last_generation_has_ended(patch):
 
 
 def takes_silence_for_death(patch):
-    patch.setattr(custody, "_is_given_up", lambda situation, node: node in situation.observed.down)
+    patch.setattr(custody, "is_given_up", lambda situation, node: node in situation.observed.down)
 
 
 def reports_no_loss(patch):

@@ -105,6 +105,8 @@ class WritePromises(Promises):
         super().__init__()
         self.durable: defaultdict[str, list[Made]] = defaultdict(list)
         self.answered: defaultdict[str, int] = defaultdict(int)
+        self.answered_at: defaultdict[tuple[str, str, int], int] = defaultdict(int)
+        """By deployment, rack and VNI, the last write that was answered as live there and not everywhere."""
         self.checked = 0
         self._places: dict[str, int] = {}
         self._possible: dict[int, set[int]] = {}
@@ -126,7 +128,19 @@ class WritePromises(Promises):
     def entered(self, datagram, sighting, known_vnis) -> None:
         super().entered(datagram, sighting, known_vnis)
         packet = self._packet(datagram)
-        self._oldest[id(packet)] = self.answered[packet.deployment]
+        here = self.answered_at[packet.deployment, packet.endpoint, packet.vni]
+        self._oldest[id(packet)] = max(self.answered[packet.deployment], here)
+
+    def note_answer(self, deployment: str, revision: int, unreachable_ports: tuple[int, ...]) -> None:
+        if not unreachable_ports:
+            self.answered[deployment] = max(self.answered[deployment], revision)
+            return
+        for port in {
+            port for build in self.stored[deployment].values() for port in build.chain.service.ports
+        }:
+            if port.port not in unreachable_ports:
+                place = deployment, port.endpoint, port.vni
+                self.answered_at[place] = max(self.answered_at[place], revision)
 
     def states(self, deployment: str, lineage: int) -> Iterator[tuple[int, Rows]]:
         """Yield each durable revision with the rows that it leaves, among the writes that a lineage has."""
@@ -150,7 +164,7 @@ class WritePromises(Promises):
     def delivered(self, port, frame) -> None:
         super().delivered(port, frame)
         packet = self._packet(frame)
-        oldest = self._oldest[id(packet)]
+        oldest = 0 if port.endpoint in packet.given_up_with else self._oldest[id(packet)]
         expect(max(self._possible[id(packet)]) >= oldest, ONE_VERSION, f"{packet} missed write {oldest}")
         self.checked += oldest > 0
 
@@ -200,7 +214,7 @@ class WritingLeader(Leader):
             self._decided.append((deployment, Made(written.version, written.revision, rows)))
         live, ticket = 0 if written.rejections else written.revision, next(self._write_tickets)
         self.asked[ticket] = _Asked(deployment, live)
-        self.writer.wait(ticket, deployment, live=live)
+        self.writer.wait(ticket, deployment, live=live, where_reachable=self.world.writes_where_reachable)
 
     def carry_out(self, output) -> None:
         if isinstance(output, reconciler.Send | reconciler.Answer):
@@ -237,11 +251,11 @@ class WritingLeader(Leader):
             case writer.Compact():
                 self._soon(partial(self.writer.compacted, compact(output.records)))
                 self.world.compactions += 1
-            case writer.Answer(ticket, error):
-                asked, answered = self.asked.pop(ticket), self.world.promises.answered
+            case writer.Answer(ticket, error, unreachable_ports):
+                asked = self.asked.pop(ticket)
                 expect(not error or isinstance(error, NotFoundError), PROGRESS, f"a write waits: {error}")
                 if not error:
-                    answered[asked.deployment] = max(answered[asked.deployment], asked.revision)
+                    self.world.promises.note_answer(asked.deployment, asked.revision, unreachable_ports)
             case writer.CaughtUp():
                 self._has_news = True
 
@@ -260,6 +274,8 @@ class WritingLeader(Leader):
 class WritingWorld(World):
     leader_type = WritingLeader
     promises_type = WritePromises
+    writes_where_reachable = False
+    """Whether writes are answered as over HTTP, with the ports that are cut off, or as over P4Runtime."""
 
     def __init__(self, *arguments, **options) -> None:
         super().__init__(*arguments, **options)

@@ -89,6 +89,10 @@ class Deployment(Document):
     """The latest that was acknowledged."""
     live_version: int | None
     """No packet that enters from now on gets an older version."""
+    reachable_version: int | None = None
+    """The same, for packets that enter at any port but the `unreachable_ports`."""
+    unreachable_ports: tuple[int, ...] = ()
+    """Their racks are cut off, and may go on with an older version or older entries."""
     serving: bool = True
     """It has routes. It has none before its first version, nor from a stop or a restore until it is back."""
     waiting_for: str | None
@@ -120,6 +124,10 @@ class Deployment(Document):
     stranded: tuple[Reason, ...]
     """One for each pair of ports that has no path at present."""
     warnings: tuple[Reason, ...]
+
+    def ports_without(self, version: int) -> tuple[int, ...]:
+        """Return the ports where a version may not be live, once `reachable_version` has reached it."""
+        return () if (self.live_version or 0) >= version else self.unreachable_ports
 
 
 class Version(Document):

@@ -24,6 +24,8 @@ class Written(Document):
 
     version: int
     revision: int
+    unreachable_ports: tuple[int, ...] = Field(default=(), exclude_if=lambda ports: not ports)
+    """Only in a 202: these ports are cut off, and packets that enter there may not meet the write."""
 
 
 class Entries(Document):

@@ -135,10 +135,21 @@ class Client:
         *,
         timeout_s: float = 300.0,
         on_progress: Callable[[api.Deployment], object] = lambda _: None,
+        where_reachable: bool = False,
     ) -> api.Deployment:
-        """Until this version, or a later one, is live and serves. After a stop that takes a while too."""
+        """Until this version, or a later one, is live and serves. After a stop that takes a while too.
+
+        With `where_reachable`, it does not wait for the `unreachable_ports` of the deployment.
+        """
+
+        def is_live(now: api.Deployment) -> bool:
+            return (
+                now.serving
+                and ((where_reachable and now.reachable_version) or now.live_version or 0) >= version
+            )
+
         deadline_s = time.monotonic() + timeout_s
-        while not (deployment := self.deployment(name)).serving or (deployment.live_version or 0) < version:
+        while not is_live(deployment := self.deployment(name)):
             if time.monotonic() > deadline_s:
                 raise UnavailableError(
                     f"Version {version} of {name} is acknowledged, but after {timeout_s:.0f} s it still "

@@ -93,7 +93,7 @@ class Entries:
         self._holds: set[str] = set()
         self._claims: dict[str, str] = {}
         """By deployment, the claim of the write that others wait for."""
-        self._answers: dict[int, asyncio.Future[None]] = {}
+        self._answers: dict[int, asyncio.Future[tuple[int, ...]]] = {}
         self._tickets = itertools.count()
         self._woken = asyncio.Event()
         self._has_ended = False
@@ -130,7 +130,10 @@ class Entries:
         idempotency_key: str | None,
         age_s: float = 0.0,
     ) -> Written:
-        """Make an all-or-nothing write that is given in JSON. Raises `InputError` for an unsound row."""
+        """Make an all-or-nothing write that is given in JSON. Raises `InputError` for an unsound row.
+
+        It does not wait for ports that are cut off, and names them instead.
+        """
 
         async def check(schema: Schema) -> Checked:
             if len(document) <= LARGEST_INLINE_BYTES:
@@ -139,9 +142,9 @@ class Entries:
             return CheckedUpdate.decode_all(packed)
 
         repeatable = self._repeatable(document, tenant, idempotency_key)
-        if earlier := await self.earlier_answer(name, repeatable, age_s=age_s):
+        if earlier := await self.earlier_answer(name, repeatable, age_s=age_s, where_reachable=True):
             return earlier
-        return await self._write(name, check, Write((), repeatable=repeatable), tenant)
+        return await self._write(name, check, Write((), repeatable=repeatable, where_reachable=True), tenant)
 
     def _repeatable(self, document: bytes, tenant: str | None, key: str | None) -> Repeatable | None:
         """Receipts outlive a tenant, whose name may go to another."""
@@ -149,7 +152,7 @@ class Entries:
         return Repeatable.of(f"{rights.created_s}/{key}" if key and rights else key, document)
 
     async def earlier_answer(
-        self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0
+        self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0, where_reachable: bool = False
     ) -> Written | None:
         """Return what the same request wrote before, once that is live, whatever the program is by now.
 
@@ -159,8 +162,8 @@ class Entries:
         if repeatable is None:
             return None
         if earlier := writes.earlier_answer(repeatable):
-            await self._wait(writes, live=earlier.revision)
-            return earlier
+            ports = await self._wait(writes, live=earlier.revision, where_reachable=where_reachable)
+            return replace(earlier, unreachable_ports=ports)
         earlier = self._writer.answer_of_a_predecessor(writes.id, repeatable)
         if earlier is None and self._writer.may_have_forgotten(writes.id, age_s):
             raise UnavailableError(
@@ -394,8 +397,9 @@ class Entries:
                     break
         is_all_rejected = written.rejections and (how.atomic or len(written.rejections) == len(updates))
         has_changed_nothing = how.is_a_trial or is_all_rejected
-        await self._wait(writes, live=0 if has_changed_nothing else written.revision)
-        return written
+        live = 0 if has_changed_nothing else written.revision
+        ports = await self._wait(writes, live=live, where_reachable=how.where_reachable)
+        return replace(written, unreachable_ports=ports) if ports else written
 
     async def _until_writable(self, deployment: Deployment, how: Write) -> None:
         """Wait for an edit or a claim, and for the hosts to show that the store is not behind."""
@@ -428,14 +432,17 @@ class Entries:
                     await in_steps(writes.open())
             yield writes
 
-    async def _wait(self, writes: DeploymentWrites, *, live: int) -> None:
+    async def _wait(
+        self, writes: DeploymentWrites, *, live: int, where_reachable: bool = False
+    ) -> tuple[int, ...]:
+        """Wait as `Writer.wait` says, and return the ports at which the revision may not be live."""
         if self._has_ended:
             raise DeposedError("This orchestrator no longer leads.")
         ticket, loop = next(self._tickets), asyncio.get_running_loop()
-        answer = self._answers[ticket] = loop.create_future()
-        self._writer.wait(ticket, writes.id, live=live)
+        self._answers[ticket] = loop.create_future()
+        self._writer.wait(ticket, writes.id, live=live, where_reachable=where_reachable)
         self._woken.set()
-        await answer
+        return await self._answers[ticket]
 
     # For the leader
 
@@ -483,8 +490,8 @@ class Entries:
         match output:
             case writer.Send(node, feed):
                 self._send(node, feed)
-            case writer.Answer(ticket, error):
-                self._settle(ticket, error)
+            case writer.Answer(ticket, error, unreachable_ports):
+                self._settle(ticket, error, unreachable_ports)
             case writer.Save():
                 tasks.create_task(self._save(output))
             case writer.Compact():
@@ -492,10 +499,10 @@ class Entries:
             case writer.CaughtUp():
                 on_caught_up()
 
-    def _settle(self, ticket: int, error: Exception | None) -> None:
+    def _settle(self, ticket: int, error: Exception | None, unreachable_ports: tuple[int, ...] = ()) -> None:
         answer = self._answers.pop(ticket)
         if not answer.done():
-            answer.set_exception(error) if error else answer.set_result(None)
+            answer.set_exception(error) if error else answer.set_result(unreachable_ports)
 
     async def _save(self, save: writer.Save) -> None:
         await (self._term.commit(save.changes) if save.changes else self._term.confirm())

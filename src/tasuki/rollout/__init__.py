@@ -36,7 +36,7 @@ from tasuki.rollout.freshness import (
     counts_age_s,
     has_overdue_drops,
 )
-from tasuki.rollout.generations import admits_packets, still_carrying
+from tasuki.rollout.generations import admitting_racks, is_cut_off, ports_at, still_carrying
 from tasuki.rollout.jobs import (
     CallJob,
     CellsRead,
@@ -130,7 +130,7 @@ __all__ = [
     "Version",
     "WaitForDrops",
     "add_cells",
-    "admits_packets",
+    "admitting_racks",
     "buffers_begun_packets",
     "counts_age_s",
     "custody",
@@ -138,12 +138,14 @@ __all__ = [
     "has_overdue_drops",
     "hosts_of",
     "intent",
+    "is_cut_off",
     "lost_copies",
     "maintenance_progress",
     "occupancy",
     "owner_of",
     "packet_counts",
     "phases_of",
+    "ports_at",
     "reconciler",
     "restoring",
     "still_carrying",

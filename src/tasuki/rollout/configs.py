@@ -72,12 +72,13 @@ def _stays_on(state: State, release: Release, generation: Generation, switch: st
     One that was out of reach when the generation was closed may still carry it. Packets that it has buffered
     must yet be picked up. And to remove open routes ends the sessions that they share with all other tenants.
     So it keeps even a closed generation, unless newer routes there need the room for their own banks.
+    Nor does it keep one with fenced switches, which may have gone on sending it packets.
     """
     if switch in generation.fenced:
         return False
     if generation.stage is not Stage.CLOSED:
         return True
-    if switch not in generation.unheard:
+    if switch not in generation.unheard or generation.fenced:
         return False
     serving = state.release(state.deployments[generation.deployment].serving)
     if not _runs_segments(generation, switch) or (serving and serving.build.banks == release.build.banks):

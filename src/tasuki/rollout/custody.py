@@ -24,8 +24,10 @@ from tasuki.forwarding.terms import Conclusion, Holding, ReplicaSet, Standing, V
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
 from tasuki.rollout.accounts import book_lost_registers
+from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Generation, Release, Stage, State
+from tasuki.rollout.totals import owner_of
 
 Hosts = tuple[tuple[str, ...], ...]
 Keepers = Mapping[str, tuple[ReplicaSet, ...]]
@@ -69,12 +71,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
     report, holding = situation.observed.reports.get(node), _holding(situation, node, register)
     if report and report.revision >= generation and generation not in (*holding.standings, *holding.votes):
         return True
-    return _is_given_up(situation, node)
-
-
-def _is_given_up(situation: Situation, node: str) -> bool:
-    silent_s = situation.now_s - situation.observed.down.get(node, situation.now_s)
-    return silent_s >= situation.policy.give_up_a_holder_after_s and node in situation.state.may_drop()
+    return is_given_up(situation, node)
 
 
 def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dict[str, Standing]:
@@ -155,6 +152,21 @@ def is_keeper(situation: Situation, switch: str) -> bool:
         switch in _members(replicas) and not _is_lost(situation, switch, register, replicas.generation)
         for register, replicas in _all_kept(situation.state)
     )
+
+
+def held_for_silent_holders(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch cannot be emptied, if it keeps a register that has stopped for want of others."""
+    state, down = situation.state, situation.observed.down
+    long_ago_s = situation.now_s - situation.policy.short_absence_s
+    for register, replicas in _all_kept(state) if down else ():
+        if switch not in _members(replicas) or _is_lost(situation, switch, register, replicas.generation):
+            continue
+        for awaited in needed(situation, state.current(owner_of(register)), register):
+            if awaited and all(down.get(each, situation.now_s) < long_ago_s for each in awaited):
+                message = f"It keeps the register {register}, which waits for {in_words(awaited)} to answer."
+                remedy = "Wait for that, or drain what is silent with --allow-drops, to say that it is off."
+                return (Reason("registers", message, subjects=(register, *awaited), remedy=remedy),)
+    return ()
 
 
 def _members(replicas: ReplicaSet) -> tuple[str, ...]:
@@ -302,7 +314,7 @@ def _write_off(situation: Situation, current: Generation, registers: Collection[
         if not all(replicas.switches for replicas, _ in _latest(situation, current, register)):
             lost.add(register)
         holders = (switch for each in _as_stored(current, register) for switch in each.switches)
-        given_up.update(switch for switch in holders if _is_given_up(situation, switch))
+        given_up.update(switch for switch in holders if is_given_up(situation, switch))
     book_lost_registers(situation, current, lost)
     for generation in situation.state.generations_of(current.deployment) if given_up else ():
         if news := given_up.intersection(generation.routing.entries) - generation.fenced:

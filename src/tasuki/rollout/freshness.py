@@ -26,6 +26,7 @@ from collections.abc import Callable, Iterator
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.rollout.accounts import balance_of, silent_since_s
 from tasuki.rollout.buffering import is_undecided
+from tasuki.rollout.giving_up import is_gone
 from tasuki.rollout.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.situation import Counted, Situation
@@ -45,8 +46,9 @@ def counts_age_s(counted: Counted, deployment: str, now_s: float) -> float | Non
 
 def _unheard_racks_s(then: Situation) -> Iterator[float]:
     """Any rack that is silent may be counting drops that are no deployment's."""
-    for rack in then.fabric.endpoints.keys() & (then.observed.down.keys() - then.observed.dead):
-        yield silent_since_s(then, rack, then.state)
+    for rack in then.fabric.endpoints.keys() & then.observed.down.keys():
+        if not is_gone(then, rack):
+            yield silent_since_s(then, rack, then.state)
 
 
 def _gaps_s(then: Situation, deployment: str) -> Iterator[float]:
@@ -76,7 +78,7 @@ def _unheard_since_s(then: Situation, generation: Generation) -> Iterator[float]
     unheard = counting & observed.down.keys()
     is_troubled = unheard or (is_open and generation.number in observed.troubled)
     if not (is_troubled and is_hit(then, generation) and lost_packets(then, generation) is None):
-        unheard -= observed.dead
+        unheard = {node for node in unheard if not is_gone(then, node)}
     elif generation.number in observed.troubled:
         yield observed.troubled_since_s[generation.number] - then.policy.noticing_silence_s
     for node in unheard:

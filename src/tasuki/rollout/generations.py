@@ -5,13 +5,14 @@ tags are freed only when it has closed on every node in reach. Its endpoints hol
 they send nothing into it before they have got it from a switch. See docs/forwarding.md for the rest.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import replace
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout import accounts, buffering, counters, custody, losses, rest
+from tasuki.rollout.giving_up import is_gone
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
@@ -42,8 +43,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     release = state.release(current.release)
     if release:
         counters.begin_epoch(situation, deployment.id, release.build.counter_epoch)
-    if release and release.version != deployment.live_version and _has_all_traffic(situation, current, older):
-        _mark_live(situation, deployment, release.version)
+    if release and (older or deployment.unreachable_ports or release.version != deployment.live_version):
+        _note_how_far_live(situation, deployment, release.version, committed)
     if release and deployment.run_state is RunState.OPENING and _has_reached_its_racks(situation, current):
         situation.change_run_state(deployment, RunCause.OPEN)
     losses.count_losses(situation, current)
@@ -159,19 +160,64 @@ def _without_a_standby(state: State, generation: Generation) -> set[str]:
     return {register.id for register in registers if len(holders.get(register.id, ())) < 2}
 
 
-def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:
-    """Say whether no packet can enter an older generation any more, or find its new port unknown."""
+def _note_how_far_live(
+    situation: Situation, deployment: Deployment, version: int, committed: list[Generation]
+) -> None:
+    """Store that the current generation's version is live at every port, or at all that are not cut off.
+
+    What is stored stays true whatever happens next. So a port that returns is listed until it has caught up.
+    """
+    behind = set(_racks_behind(situation, committed))
+    if not all(is_cut_off(situation, rack, committed) for rack in behind):
+        return
+    ports = tuple(sorted(ports_at(situation.state, behind, committed)))
+    details = {"deployment": deployment.id, "version": version}
+    if not behind and version != deployment.live_version:
+        note_moments(situation, deployment.id, version, live_s=situation.now_s)
+        situation.update_deployment(deployment, live_version=version)
+        situation.record("live", f"Version {version} is live.", **details)
+    elif version not in (deployment.live_version, deployment.reachable_version):
+        message = f"Version {version} is live, except at ports out of reach: {', '.join(map(str, ports))}."
+        situation.record("live_where_reachable", message, **details)
+    if (version, ports) != (deployment.reachable_version, deployment.unreachable_ports):
+        situation.update_deployment(deployment, reachable_version=version, unreachable_ports=ports)
+
+
+def _racks_behind(situation: Situation, committed: list[Generation]) -> Iterator[str]:
+    """Yield the racks where a packet may enter an older generation, or find its new port unknown."""
+    *older, current = committed
     for port in _ports_of(situation.state, current):
-        is_known = any(_has_had_port(situation, old, port) for old in older)
-        if not (is_known or _can_learn_of(situation, current, port.endpoint)):
-            return False
-    for endpoint in situation.endpoints_of(current):
-        is_awake = situation.reached(endpoint, current, Phase.AWAKE)
-        if situation.up(endpoint) and (not is_awake or endpoint in situation.yet_to_join(current)):
-            return False
-    if any(admits_packets(situation, old) for old in older):
+        if not _can_learn_of(situation, current, port.endpoint) and not any(
+            _has_had_port(situation, old, port) for old in older
+        ):
+            yield port.endpoint
+    yet_to_join = situation.yet_to_join(current)
+    for endpoint in filter(situation.up, situation.endpoints_of(current)):
+        if endpoint in yet_to_join or not situation.reached(endpoint, current, Phase.AWAKE):
+            yield endpoint
+    for old in older:
+        yield from admitting_racks(situation, old)
+    yield from _racks_with_a_vni_in_other_hands(situation, current)
+
+
+def is_cut_off(situation: Situation, rack: str, committed: list[Generation]) -> bool:
+    """Say whether a rack is silent, and no switch in reach is about to shut it out or to hand it routes."""
+    if situation.up(rack):
         return False
-    return not _has_a_vni_in_other_hands(situation, current)
+    *older, current = committed
+    if situation.now_s > current.created_s + situation.policy.short_absence_s:
+        return True
+    uplinks = filter(situation.up, situation.fabric.neighbours.get(rack, ()))
+    return all(
+        situation.reached(switch, current, Phase.AWAKE)
+        and all(situation.reached(switch, old, Phase.CLOSED) for old in older)
+        for switch in uplinks
+    )
+
+
+def ports_at(state: State, racks: Collection[str], generations: Iterable[Generation]) -> set[int]:
+    """Return the numbers of the ports that any of these generations has at any of these racks."""
+    return {port.port for each in generations for port in _ports_of(state, each) if port.endpoint in racks}
 
 
 def _has_reached_its_racks(situation: Situation, current: Generation) -> bool:
@@ -195,8 +241,8 @@ def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
     )
 
 
-def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool:
-    """Say whether an endpoint may still give one of these ports' packets to the VNI's last user.
+def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) -> Iterator[str]:
+    """Yield the racks that may still give one of these ports' packets to the VNI's last user.
 
     That one's routes have closed wherever the leader can see, but a rack that is silent has not heard.
     Even if its switches have shut it out, it takes that VNI's packets for the last user, and loses them.
@@ -205,24 +251,23 @@ def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool
     state = situation.state
     places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
     for endpoint, vni in places:
-        is_silent = not situation.up(endpoint) and endpoint not in situation.observed.dead
+        is_silent = not situation.up(endpoint) and not is_gone(situation, endpoint)
         former_user = state.tallies.get(endpoint, Tally()).former_users.get(vni)
         if is_silent and former_user not in (None, current.deployment):
-            return True
+            yield endpoint
     for other in state.generations.values():
         if other.deployment == current.deployment or other.stage is not Stage.CLOSED:
             continue
         for port in _ports_of(state, other):
-            if (port.endpoint, port.vni) not in places or port.endpoint in situation.observed.dead:
+            if (port.endpoint, port.vni) not in places or is_gone(situation, port.endpoint):
                 continue
             if not (situation.up(port.endpoint) and _admits_nothing(situation, port.endpoint, other)):
-                return True
-    return False
+                yield port.endpoint
 
 
 def _can_learn_of(situation: Situation, current: Generation, endpoint: str) -> bool:
     """Say whether an endpoint has a generation, would get it with no leader, or needs a leader anyway."""
-    if situation.up(endpoint) or endpoint in situation.observed.dead:
+    if situation.up(endpoint) or is_gone(situation, endpoint):
         return True
     uplinks = current.routing.entries.keys() & situation.fabric.endpoints[endpoint].switches
     return endpoint in current.invited and any(
@@ -230,9 +275,9 @@ def _can_learn_of(situation: Situation, current: Generation, endpoint: str) -> b
     )
 
 
-def admits_packets(situation: Situation, old: Generation) -> bool:
-    """Say whether packets may still enter a generation, although a later one is committed."""
-    return not all(_admits_nothing(situation, endpoint, old) for endpoint in situation.endpoints_of(old))
+def admitting_racks(situation: Situation, old: Generation) -> list[str]:
+    """List the racks where packets may still enter a generation, although a later one is committed."""
+    return [rack for rack in situation.endpoints_of(old) if not _admits_nothing(situation, rack, old)]
 
 
 def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> bool:
@@ -246,7 +291,9 @@ def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> boo
 
 
 def _passes_nothing(situation: Situation, node: str, old: Generation) -> bool:
-    return node in situation.observed.dead or situation.reached(node, old, Phase.CLOSED)
+    """A fenced switch may be running after all. It passes nothing on once all nodes in reach have closed."""
+    is_shut_out = old.stage is Stage.CLOSED and node in old.fenced
+    return is_shut_out or node in situation.observed.dead or situation.reached(node, old, Phase.CLOSED)
 
 
 def still_carrying(situation: Situation, old: Generation) -> set[str]:
@@ -255,7 +302,7 @@ def still_carrying(situation: Situation, old: Generation) -> set[str]:
     A generation is closed once it has closed on the nodes in reach. A rack that is cut off along with some
     switches has not heard of that, and goes on sending through them.
     """
-    ahead = [name for name in situation.endpoints_of(old) if not _admits_nothing(situation, name, old)]
+    ahead = admitting_racks(situation, old)
     carrying = set(ahead)
     while ahead:
         for neighbour in losses.neighbours_in(old).get(ahead.pop(), ()):
@@ -305,12 +352,6 @@ def kept_open_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
     return ()
 
 
-def _mark_live(situation: Situation, deployment: Deployment, number: int) -> None:
-    note_moments(situation, deployment.id, number, live_s=situation.now_s)
-    situation.update_deployment(deployment, live_version=number)
-    situation.record("live", f"Version {number} is live.", deployment=deployment.id, version=number)
-
-
 def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
     if old.release is None and old.unheard:
@@ -319,6 +360,8 @@ def _retire(situation: Situation, old: Generation) -> None:
         unseen = losses.unseen_entries(situation, old)
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
         old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)
+    if given_up := situation.state.given_up().intersection(old.routing.entries) - old.fenced:
+        old = situation.update_generation(old, fenced=old.fenced | given_up)
     old = losses.count_losses(situation, old)
     if (
         old.stage is not Stage.CLOSED

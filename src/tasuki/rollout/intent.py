@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Placed, Placement, gate
+from tasuki.rollout.giving_up import with_the_word
 from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RESTART, RETIREMENT
@@ -407,9 +408,8 @@ def request_maintenance(
     created_s = before.created_s if before else situation.now_s
     ends = tuple(dict.fromkeys((min(link), max(link)) for link in links))
     claimed = tuple(sorted(_claimed_with_no_leave(state).intersection(switches))) if allow_drops else ()
-    state.maintenance[name] = Maintenance(
-        tuple(dict.fromkeys(switches)), allow_drops, created_s, ends, claimed
-    )
+    request = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s, ends, claimed)
+    state.maintenance[name] = with_the_word(given, request)
     for deployment in given.state.deployments.values():
         if deployment.stuck:
             situation.update_deployment(deployment, stuck=(), stuck_release=None)

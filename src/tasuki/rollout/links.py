@@ -15,9 +15,10 @@ wherever the leader has a doubt:
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from tasuki.rollout import buffering, losses
+from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Stage, link_ends, link_name
 
@@ -154,7 +155,10 @@ def _order_probes(situation: Situation, suspects: list[tuple[str, str]]) -> None
 
 
 def _links_to_silent_nodes(situation: Situation) -> Iterator[tuple[str, str]]:
-    """Yield each node in reach with each silent neighbour that its present routes lead to, or come from."""
+    """Yield each node in reach with each silent neighbour that its present routes lead to, or come from.
+
+    The ways to a silent rack that new routes may have to do without are all probed: see `is_severed`.
+    """
     observed, long_ago_s = situation.observed, situation.now_s - situation.policy.probe_after_s
     silent = {name for name, since_s in observed.down.items() if since_s <= long_ago_s} - observed.dead
     for generation in situation.state.generations.values() if silent else ():
@@ -163,3 +167,43 @@ def _links_to_silent_nodes(situation: Situation) -> Iterator[tuple[str, str]]:
         for node in generation.routing.entries.keys() & (silent - generation.invited):
             for neighbour in filter(situation.up, losses.neighbours_in(generation).get(node, ())):
                 yield neighbour, node
+    restarted_by_s = situation.now_s - situation.policy.short_absence_s
+    long_dead = {name for name in observed.dead if observed.down.get(name, situation.now_s) < restarted_by_s}
+    if silent_racks := (silent | long_dead) & situation.fabric.endpoints.keys():
+        yield from _links_into_silence(situation, silent_racks.intersection(_racks_in_doubt(situation)))
+
+
+def _racks_in_doubt(situation: Situation) -> Iterator[str]:
+    """Yield the racks with no switch in reach that routes rely on, or that a flip would add."""
+    state, neighbours = situation.state, situation.fabric.neighbours
+    for deployment in state.deployments.values():
+        current, coming = state.current(deployment.id), state.next_release(deployment)
+        racks = {port.endpoint for port in coming.chain.service.ports} if coming else set()
+        if current:
+            racks = racks.union(situation.endpoints_of(current)) - current.invited
+        yield from (rack for rack in racks if not any(map(situation.up, neighbours.get(rack, ()))))
+
+
+def _links_into_silence(situation: Situation, silent: Iterable[str]) -> Iterator[tuple[str, str]]:
+    """Yield each link, its end in reach first, that leads to these nodes through only silent ones."""
+    seen = set(silent)
+    ahead = sorted(seen)
+    while ahead:
+        node = ahead.pop()
+        for neighbour in situation.fabric.neighbours[node]:
+            if situation.up(neighbour):
+                yield neighbour, node
+            elif neighbour not in seen:
+                seen.add(neighbour)
+                ahead.append(neighbour)
+
+
+def is_severed(situation: Situation, node: str) -> bool:
+    """Say whether a node is given up, or probes have shown that no node in reach can get through to it.
+
+    Otherwise it may be only the control plane that misses it.
+    """
+    if situation.up(node) or is_given_up(situation, node):
+        return not situation.up(node)
+    links = _links_into_silence(situation, [node])
+    return {situation.observed.reports[near].probed.get(far) for near, far in links} == {False}

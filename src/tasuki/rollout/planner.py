@@ -18,6 +18,7 @@ from tasuki.rollout import (
     clock,
     counters,
     generations,
+    giving_up,
     links,
     losses,
     restoring,
@@ -44,6 +45,7 @@ def step(given: Situation) -> Procedure[State]:
     situation = given.draft()
     clock.restart_future_timers(situation)
     _take_in_reports(situation, before=given.state)
+    giving_up.advance(situation)
     links.advance(situation)
     for deployment in situation.in_focus():
         with situation.containing_faults(deployment.id):

@@ -54,7 +54,9 @@ class Policy:
     backlog_unseen_s: float = 2.5
     """Packets that go from one buffer to another may be in no report this long, while their port waits."""
     give_up_a_holder_after_s: float = 60.0
-    """A drain that allows drops gives up the registers of a switch that has been silent this long."""
+    """The operator's word that a switch is off counts once the switch has been silent this long."""
+    short_absence_s: float = 3.0
+    """A status, or another tenant's edit, waits this long for a rack or a holder that may soon be back."""
     rebuild_after_s: float = 8.0
     """Copies move off a switch that is down or isolated this long. One that is back sooner keeps its own."""
 

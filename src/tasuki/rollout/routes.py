@@ -22,10 +22,12 @@ from tasuki.place import (
     single_failures,
 )
 from tasuki.rollout import buffering, custody, rest, schedule, standbys
+from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.links import is_severed
 from tasuki.rollout.losses import is_hit
 from tasuki.rollout.room import Charges, charge_for, charges_of, lasting_entries, others_of
 from tasuki.rollout.run_states import RunState
@@ -335,8 +337,14 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         chain = situation.state.releases[proposal.release].chain
         only_invited = set(pairs_without_an_endpoint(chain, proposal.invited))
         reasons = tuple(reason for reason in reasons if reason not in only_invited)
+    if reasons:
+        # A severed rack does not hear of the new routes, so whatever still flows there goes on.
+        release = situation.state.releases[proposal.release]
+        unaffected = _pairs_at(release, _severed_racks(situation, release))
+        reasons = tuple(reason for reason in reasons if reason.subjects not in unaffected)
     for register, holders in old.holders.items():
-        if not (any(map(situation.up, holders)) or situation.observed.dead.issuperset(holders)):
+        unheard = set(holders) - situation.observed.dead
+        if not (any(map(situation.up, holders)) or all(is_severed(situation, each) for each in unheard)):
             message = f"The switches that hold the register {register} are out of reach."
             reasons += (Reason("no_path", message, subjects=holders),)
     overloads: tuple[Reason, ...] = ()
@@ -350,6 +358,40 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         return reasons + overloads
     # Any path is better than none after a failure. But flows that a drain had leave to cut off wait for room.
     return overloads if current.has_leave_to_drop and not is_hit(situation, current) else ()
+
+
+def _severed_racks(situation: Situation, release: Release) -> frozenset[str]:
+    """Return its racks that are severed together with all their switches."""
+    racks, neighbours = {port.endpoint for port in release.chain.service.ports}, situation.fabric.neighbours
+    hidden = (rack for rack in racks & neighbours.keys() if not any(map(situation.up, neighbours[rack])))
+    return frozenset(rack for rack in hidden if is_severed(situation, rack))
+
+
+def _pairs_at(release: Release, racks: frozenset[str]) -> set[tuple[str, ...]]:
+    """Return the pairs of ports with an end at one of these racks, as the subjects of their reasons."""
+    return {reason.subjects for reason in pairs_without_an_endpoint(release.chain, racks)}
+
+
+def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generation) -> Routing:
+    """Return a flip's routes, without the stranded flows of severed racks that are not worth waiting for.
+
+    The flip waits only if it moves a working port to a rack that may return.
+    """
+    serving, coming = situation.state.release(deployment.serving), situation.state.release(flip.release)
+    if coming is None:
+        return flip.routing
+    known = {port.port for port in serving.chain.service.ports} if serving else set()
+    awaited = {port.endpoint for port in coming.chain.service.ports if port.port in known}
+    awaited = {rack for rack in awaited if not is_given_up(situation, rack)}
+    return excusing(flip.routing, coming, _severed_racks(situation, coming) - awaited)
+
+
+def excusing(routing: Routing, release: Release, racks: frozenset[str]) -> Routing:
+    """Return routes in which the flows of these racks do not count as stranded."""
+    if not racks:
+        return routing
+    excused = _pairs_at(release, racks)
+    return replace(routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused))
 
 
 def _has_dead_links(situation: Situation, current: Generation) -> bool:
@@ -610,7 +652,7 @@ class Router:
             return staying, best.reasons
         if isinstance(staying, Refusal):
             return staying, staying.reasons
-        obstacles = harm(staying.routing, best.routing)
+        obstacles = harm(staying.routing, _flows_at_stake(situation, deployment, best))
         return (staying, obstacles) if obstacles else (best, ())
 
     def still_cut_off(

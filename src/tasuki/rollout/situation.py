@@ -557,6 +557,7 @@ class Situation:
             self.outage(),
             state.under_maintenance(),
             state.may_drop(),
+            state.given_up(),
             self.switches_to_avoid(),
             state.topology and state.topology.edition,
         )

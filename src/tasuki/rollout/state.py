@@ -274,6 +274,9 @@ class Deployment:
     run_state: RunState = RunState.RUNNING
     counter_epoch: int = 0
     """That of the version that serves. The counts of earlier epochs are dropped."""
+    reachable_version: int | None = None
+    unreachable_ports: tuple[int, ...] = ()
+    """No packet that enters at any other port gets a version older than `reachable_version`."""
 
     @property
     def is_interrupted(self) -> bool:
@@ -345,7 +348,7 @@ class Generation:
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
     fenced: frozenset[str] = frozenset()
-    """The holders of registers that the operator has given up. One that returns is to drop these routes."""
+    """The switches that the operator has given up. One that returns is to drop these routes."""
     awaits_machine_code: bool = False
     """It has more demand than bytecode can be trusted to carry, and is no repair."""
 
@@ -393,6 +396,11 @@ class Maintenance:
     links: tuple[tuple[str, str], ...] = ()
     claimed_before: tuple[str, ...] = ()
     """Those of its switches that had been claimed with no leave to drop when it was given that leave."""
+    said_off: tuple[str, ...] = ()
+    said_off_s: float = 0.0
+    """If it allows drops: its switches that were down when it was made, and have not answered since."""
+    given_up: tuple[str, ...] = ()
+    """Those of them for which nothing waits any more. See `giving_up.py`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -739,6 +747,10 @@ class State:
             if request.allow_drops:
                 switches.update(request.switches)
         return frozenset(switches)
+
+    def given_up(self) -> frozenset[str]:
+        """Return the switches that are off by the operator's word."""
+        return frozenset[str]().union(*(request.given_up for request in self.maintenance.values()))
 
 
 TABLES = tuple(f.name for f in fields(State) if f.name != "serial")

@@ -123,7 +123,11 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
     if deployment.serving != deployment.target:
         closing = len(situation.state.generations_of(deployment.id)) > 1
         return "earlier routes to close" if closing else "a path with room for all its flows"
-    return None if deployment.live_version == deployment.version else "every ingress to flip"
+    if deployment.live_version == deployment.version:
+        return None
+    if deployment.reachable_version == deployment.version:
+        return f"the racks of ports out of reach: {', '.join(map(str, deployment.unreachable_ports))}"
+    return "every ingress to flip"
 
 
 def _lacking(situation: Situation, target: Release, *, naming_others: bool) -> str | None:

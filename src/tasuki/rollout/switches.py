@@ -60,7 +60,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
     to_collect, worthwhile = _being_collected(situation), fairness.without_waiting(situation, wanted)
     to_restart = restarts.due(situation)
     for switch in situation.switches_in(AdminState.DRAINING):
-        if situation.up(switch) and (reasons := held_by_failing_writes(situation, switch)):
+        if situation.up(switch) and (reasons := cannot_empty(situation, switch)):
             _block(situation, switch, reasons)
             situation.transition(switch, Cause.RELEASED)
             continue
@@ -139,6 +139,11 @@ def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
     if situation.up(switch) or switch in situation.state.may_drop():
         return ()
     return generations.out_of_reach(situation, switch)
+
+
+def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch in reach would not become empty, however long it drained."""
+    return held_by_failing_writes(situation, switch) or custody.held_for_silent_holders(situation, switch)
 
 
 def held_by_failing_writes(situation: Situation, switch: str) -> tuple[Reason, ...]:
@@ -608,7 +613,7 @@ def _try_claiming(
     """
     trial = situation.draft()
     for switch in filter(situation.up, switches):
-        if held := held_by_failing_writes(situation, switch):
+        if held := cannot_empty(situation, switch):
             return trial, held, None
     for switch in switches:
         trial.transition(switch, Cause.CLAIMED)

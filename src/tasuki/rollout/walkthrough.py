@@ -27,7 +27,7 @@ from tasuki.place import (
 )
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
-from tasuki.rollout.routes import NO_ROUTES, harm, newly_stranded
+from tasuki.rollout.routes import NO_ROUTES, excusing, harm, newly_stranded
 from tasuki.rollout.schedule import Schedule, along, explicit_routes, usable
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, ExplicitRoutes, Generation, Release, Step
@@ -332,7 +332,9 @@ class Walkthrough:
         job = replace(self._job(name, coming, hosts), holders=old.holders)
         resting = self._routes_at_rest(name, coming, hosts)
         routes = explicit_routes(coming.chain, resting)
-        reasons = harm(old, self._lay(job, coming, self._room, routes))
+        reasons = harm(
+            old, excusing(self._lay(job, coming, self._room, routes), coming, self._lost_racks(coming))
+        )
         if not reasons and all(hosts):
             room, most_entries = _Room(self._room.charges), max(coming.placement.route_entries.values())
             counted = self._with_entries(job, routes, room, most_entries)
@@ -346,6 +348,13 @@ class Walkthrough:
         return Obstacle(
             (replace(reasons[0], message=message, proven=False),), frozenset(lacking), is_at_flip=True
         )
+
+    def _lost_racks(self, release: Release) -> frozenset[str]:
+        """Return its racks whose switches have all failed or been given up. No placement can serve those."""
+        state, racks = self._situation.state, self._situation.fabric.endpoints
+        lost = (self._absent - state.requested()) | state.given_up()
+        names = {port.endpoint for port in release.chain.service.ports} & racks.keys()
+        return frozenset(name for name in names if lost.issuperset(racks[name].switches))
 
     def _are_divided(self, serving: Release, coming: Release) -> bool:
         """Say whether the absent switches part two releases' copies, so that registers might not cross."""

@@ -61,6 +61,8 @@ class Write:
     is_a_trial: bool = False
     claim: str = ""
     """A trial that passes has other writes wait for the one with the same claim."""
+    where_reachable: bool = False
+    """Its answer does not wait for ports that are cut off, and names them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +75,8 @@ class Written:
     progress: bytes = b""
     is_a_predecessors: bool = False
     """It was made to a deleted deployment of the same name."""
+    unreachable_ports: tuple[int, ...] = ()
+    """Packets that enter at these ports may not meet it yet."""
 
 
 @dataclass(frozen=True, slots=True)

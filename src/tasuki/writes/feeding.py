@@ -6,6 +6,7 @@ Three rules give each packet all the writes up to one revision, and none after:
    That includes the copies in newer generations, which may resume this one's packets.
 2. A revision is *live* once every copy of the first segment stamps it, in each generation that packets may
    still enter, or may be about to. Nobody gives up on a silent host: the planner replaces its generation.
+   A cut-off rack may go on with a replaced one. A revision that is live in the others is *reachable*.
 3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
    until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
    One that a log's first write overtakes lags too, unless the planner may already have seen it as ready.
@@ -23,7 +24,7 @@ from dataclasses import dataclass, field
 
 from tasuki.forwarding import Run
 from tasuki.forwarding.feeds import Fed, Feed, Record, piece_of
-from tasuki.rollout import Generation, Situation, Stage, admits_packets, still_carrying
+from tasuki.rollout import Generation, Situation, Stage, admitting_racks, is_cut_off, ports_at, still_carrying
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
 
 RETRY_S = 0.25
@@ -119,12 +120,24 @@ class Feeding:
         self._audiences: dict[int, _Audience] = {}
         self._serving: _Audience | None = None
         self._shut: set[int] = set()
+        self._cut_off: dict[int, set[int]] = {}
+        """The superseded generations that only cut-off racks can still enter, and those racks' ports."""
         self._numbers = itertools.count()
 
     @property
     def live(self) -> int:
         joined = (each.live() for each in self._audiences.values() if each.joined_at is not None)
         return int(min([self.revision, *joined]))
+
+    @property
+    def reachable(self) -> int:
+        """The revision that a packet meets, at the least, unless it enters at `unreachable_ports`."""
+        in_reach = (each for number, each in self._audiences.items() if number not in self._cut_off)
+        return int(min([self.revision, *(each.live() for each in in_reach if each.joined_at is not None)]))
+
+    @property
+    def unreachable_ports(self) -> tuple[int, ...]:
+        return tuple(sorted(set[int]().union(*self._cut_off.values())))
 
     @property
     def lagging(self) -> list[int]:
@@ -154,9 +167,13 @@ class Feeding:
         """Take in a deployment's generations, oldest first, before their nodes hear of them."""
         committed = [generation for generation in generations if generation.stage is not Stage.PENDING]
         self._shut &= {generation.number for generation in generations}
-        for old in committed[:-1]:
-            if old.number not in self._shut and not _can_carry_new_packets(situation, old):
+        self._cut_off = {}
+        for old in (each for each in committed[:-1] if each.number not in self._shut):
+            racks = admitting_racks(situation, old)
+            if not (racks and _can_carry_new_packets(situation, old)):
                 self._shut.add(old.number)
+            elif situation.observed.is_complete and all(is_cut_off(situation, r, committed) for r in racks):
+                self._cut_off[old.number] = ports_at(situation.state, racks, committed)
         known, self._audiences = self._audiences, {}
         for generation in generations:
             release = situation.state.release(generation.release)
@@ -322,14 +339,12 @@ def _before_its_next_record(host: _Host, log: Log, revision: int) -> int:
 
 
 def _can_carry_new_packets(situation: Situation, old: Generation) -> bool:
-    """Say whether a packet that entered now could be delivered by a generation that has been superseded.
+    """Say whether a packet that a rack admits now could be delivered by a superseded generation.
 
     A rack that is wholly out of reach may still admit packets. But once the generation has closed on all
     nodes in reach, they meet no entries unless the first segment also has a copy out there. If it has, they
     are stamped there, and are delivered at once or when the rack is joined again.
     """
-    if not admits_packets(situation, old):
-        return False
     if old.stage is not Stage.CLOSED:
         return True
     return not still_carrying(situation, old).isdisjoint(old.hosts[0])

@@ -15,7 +15,7 @@ from dataclasses import dataclass, replace
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Situation, buffers_begun_packets
+from tasuki.rollout import Generation, Situation, Stage, buffers_begun_packets
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
 
@@ -43,8 +43,11 @@ class Send:
 
 @dataclass(frozen=True, slots=True)
 class Answer:
+    """With `unreachable_ports`, the revision that was waited for is live at all ports but those."""
+
     ticket: int
     error: Exception | None = None
+    unreachable_ports: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,6 +75,12 @@ class _Waiter:
     live: int
     """The revision that must be live."""
     since_s: float
+    where_reachable: bool
+
+
+def _is_fenced_off(old: Generation) -> bool:
+    """Say whether a generation stays only for the counts of nodes that were given up, perhaps for ever."""
+    return old.stage is Stage.CLOSED and bool(old.fenced)
 
 
 class Writer:
@@ -160,7 +169,7 @@ class Writer:
             if writes.revision and buffers_begun_packets(situation, generations):
                 writes.live_since.clear()  # They may need any of the old rows, however long they wait.
             elif writes.revision:
-                self._consider_compacting(writes, is_settled=len(generations) <= 1)
+                self._consider_compacting(writes, is_settled=all(map(_is_fenced_off, generations[:-1])))
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
 
@@ -184,9 +193,12 @@ class Writer:
             for generation in generations:
                 self._owners[generation.number] = writes
 
-    def wait(self, ticket: int, deployment: str, *, live: int) -> None:
-        """Have a ticket answered once all that is decided by now is durable, and revision `live` is live."""
-        self._unsaved.append(_Waiter(ticket, deployment, live, self._situation.now_s))
+    def wait(self, ticket: int, deployment: str, *, live: int, where_reachable: bool = False) -> None:
+        """Have a ticket answered once all that is decided by now is durable, and revision `live` is live.
+
+        With `where_reachable`, the answer does not wait for ports that are cut off, and names them.
+        """
+        self._unsaved.append(_Waiter(ticket, deployment, live, self._situation.now_s, where_reachable))
         self._to_save[deployment] = None
 
     def saved(self) -> None:
@@ -239,12 +251,17 @@ class Writer:
             self._outputs.append(CaughtUp())
 
     def _answer(self, name: str, writes: DeploymentWrites | None, now_s: float) -> None:
-        live = writes.feeding.live if writes and not writes.feeding.is_ahead else 0
+        live = reachable = 0
+        if writes and not writes.feeding.is_ahead:
+            live = writes.feeding.live
+            reachable = writes.feeding.reachable if writes.feeding.unreachable_ports else live
         for waiter in self._not_live.pop(name, ()):
             if writes is None:
                 self._outputs.append(Answer(waiter.ticket, NotFoundError("The deployment is deleted.")))
             elif waiter.live <= live:
                 self._outputs.append(Answer(waiter.ticket))
+            elif waiter.where_reachable and waiter.live <= reachable:
+                self._outputs.append(Answer(waiter.ticket, None, writes.feeding.unreachable_ports))
             elif abs(now_s - waiter.since_s) > LONGEST_WAIT_S:
                 error = UnavailableError("The write is durable, but has not yet reached all its switches.")
                 self._outputs.append(Answer(waiter.ticket, error))

@@ -136,12 +136,18 @@ def _version(shown: api.Deployment) -> str:
     return f"{shown.live_version or 'none'} → {shown.version}"
 
 
+def _reach(shown: api.Deployment) -> str:
+    ports = ", ".join(f"port {number}" for number in shown.unreachable_ports)
+    return f"{ports}; version {shown.reachable_version} is live at all others"
+
+
 def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
     yield facts(
         ("name", shown.name),
         ("tenant", shown.tenant),
         ("state", state(shown.state)),
         ("version", _version(shown)),
+        ("out of reach", plain(_reach(shown), "red") if shown.unreachable_ports else None),
         ("waiting for", shown.waiting_for),
         ("adds", f"{shown.metadata_bytes} bytes, so frames may have {shown.tenant_mtu_bytes}"),
         ("runs as", f"{counted(shown.segments, 'segment')}, on {', '.join(shown.hosts)}"),

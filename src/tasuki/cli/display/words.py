@@ -80,3 +80,12 @@ def reasons(found: Iterable[api.Reason], colour: str = "red") -> Lines:
             yield indented(plain(few(unnamed, 12), "dim"), 4)
         if reason.remedy:
             yield indented(plain(reason.remedy, "cyan"), 4)
+
+
+def except_at(ports: Sequence[int]) -> str:
+    """Finish a sentence that calls something live, by naming any ports that are out of reach."""
+    if not ports:
+        return ""
+    numbers = ", ".join(map(str, ports))
+    named = f"port {numbers}, which is" if len(ports) == 1 else f"ports {numbers}, which are"
+    return f", except at {named} out of reach"

@@ -21,7 +21,7 @@ app = typer.Typer()
 
 Files = Annotated[list[Path], typer.Argument(help="Deployments, as JSON or YAML.", dir_okay=False)]
 Rename = Annotated[str | None, typer.Option("--name", help="Instead of the name in the file.")]
-Wait = Annotated[bool, typer.Option("--wait", help="Return only once it is live.")]
+Wait = Annotated[bool, typer.Option("--wait", help="Return only once it is live at every port in reach.")]
 
 
 @app.command(rich_help_panel=PANEL)
@@ -97,10 +97,18 @@ def apply(
 
 
 def _say_unchanged(session: "Session", name: str, same: "api.Version", *, wait_s: float | None) -> None:
-    if wait_s is not None:
-        session.wait_until_live(name, same.number, wait_s)
+    from tasuki.cli.display.words import except_at
+
+    ports = (
+        ()
+        if wait_s is None
+        else session.wait_until_live(name, same.number, wait_s).ports_without(same.number)
+    )
     answer = {"name": name, "version": same.number, "metadata_bytes": same.metadata_bytes, "unchanged": True}
-    session.say(answer, f"{name}: version {same.number} is the same, so nothing was sent.")
+    words = f"{name}: version {same.number} is the same, so nothing was sent."
+    if ports:
+        answer, words = answer | {"unreachable_ports": ports}, f"{words} It is live{except_at(ports)}."
+    session.say(answer, words)
 
 
 def submit(
@@ -109,7 +117,7 @@ def submit(
     """Shows the acknowledgement or the refusal, and says whether it was the first."""
     from tasuki import api
     from tasuki.cli import display
-    from tasuki.cli.display.words import counted
+    from tasuki.cli.display.words import counted, except_at
 
     try:
         with session.progress(f"{name}: splitting and placing"):
@@ -119,10 +127,13 @@ def submit(
         session.show({"name": name, "reasons": reasons}, lambda _: display.refusal(name, reasons))
         return False
     words = f"{name}: version {acknowledged.version} is acknowledged"
+    answer = {"name": name, **acknowledged.model_dump(), "live": False}
     if wait_s is not None:
-        session.wait_until_live(name, acknowledged.version, wait_s)
-        words += " and live"
-    answer = {"name": name, **acknowledged.model_dump(), "live": wait_s is not None}
+        ports = session.wait_until_live(name, acknowledged.version, wait_s).ports_without(
+            acknowledged.version
+        )
+        words += f" and live{except_at(ports)}"
+        answer |= {"unreachable_ports": ports} if ports else {"live": True}
     words += f". It adds {acknowledged.metadata_bytes} bytes to a packet."
     if acknowledged.restored_rows:
         words += f" It brings back {counted(acknowledged.restored_rows, 'row')}."

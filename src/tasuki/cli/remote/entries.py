@@ -152,7 +152,7 @@ def _rows(
 
 
 def _report(session: "Session", verb: str, wanted: list[dict[str, Any]], written: "api.Written") -> None:
-    from tasuki.cli.display.words import counted
+    from tasuki.cli.display.words import counted, except_at
 
-    count = counted(len(wanted), "entry", "entries")
-    session.say(written, f"{verb} {count}: the write is live, as revision {written.revision}.")
+    count, where = counted(len(wanted), "entry", "entries"), except_at(written.unreachable_ports)
+    session.say(written, f"{verb} {count}: the write is live, as revision {written.revision}{where}.")

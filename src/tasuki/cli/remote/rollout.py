@@ -108,11 +108,14 @@ def resume(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeou
     Example:
       tasuki rollout resume firewall --wait
     """
+    from tasuki.cli.display.words import except_at
+
     session.client.resume(name)
     words = f"The rollout of {name} is resumed."
     if wait:
         live = session.wait_until_live(name, session.client.deployment(name).version, timeout_s)
-        words += f" Version {live.live_version} is live."
+        version = live.reachable_version or live.live_version or 0
+        words += f" Version {version} is live{except_at(live.ports_without(version))}."
     session.say({"name": name, "paused": False}, words)
 
 

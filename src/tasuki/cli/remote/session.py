@@ -61,4 +61,5 @@ class Session:
                 version,
                 timeout_s=timeout_s,
                 on_progress=lambda now: report(f"{now.name}: waiting for {now.waiting_for}"),
+                where_reachable=True,
             )

@@ -59,7 +59,9 @@ def _is_plain(request: Request) -> bool:
 
 async def _answer(handler: _Handler, request: Request, name: str) -> Response:
     try:
-        return Response((await handler(request, name)).model_dump_json(), media_type="application/json")
+        document = await handler(request, name)
+        status = entries.status_of(document) if isinstance(document, api.Written) else 200
+        return Response(document.model_dump_json(), status, media_type="application/json")
     except Exception as error:
         if not isinstance(error, HTTPException | TasukiError):
             log.exception("a request failed", path=request.scope["path"])

@@ -103,6 +103,8 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         state="paused" if shown.paused else "live" if is_live else "rolling_out",
         version=shown.version,
         live_version=shown.live_version,
+        reachable_version=shown.reachable_version or shown.live_version,
+        unreachable_ports=shown.unreachable_ports,
         serving=is_serving,
         waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,

@@ -39,20 +39,28 @@ _REASONS = {
     Code.RESOURCE_EXHAUSTED: "table_full",
     Code.FAILED_PRECONDITION: "entry_does_not_fit",
 }
+_LIVE_WHERE_REACHABLE = {"model": api.Written, "description": "It is live at all but `unreachable_ports`."}
 
 
-@router.post("/{name}/entries", openapi_extra=WRITE_BODY)
+@router.post("/{name}/entries", openapi_extra=WRITE_BODY, responses={202: _LIVE_WHERE_REACHABLE})
 async def write_entries(
-    name: str, request: Request, context: Context, idempotency_key: IdempotencyKey = None
+    name: str, request: Request, response: Response, context: Context, idempotency_key: IdempotencyKey = None
 ) -> api.Written:
     """Delete, insert and modify rows, in that order, all or nothing. A success is durable and live.
 
+    If ports that are cut off keep it from being live, the answer is 202 and names them.
     A repeat may say in the header `Idempotency-Age` how many seconds ago it was first sent.
     """
     age = request.headers.get("Idempotency-Age", "0")
     if not re.fullmatch("[0-9]{1,9}", age):
         raise InputError("Idempotency-Age is a whole number of seconds.")
-    return await write(context, name, await request.body(), idempotency_key, int(age))
+    written = await write(context, name, await request.body(), idempotency_key, int(age))
+    response.status_code = status_of(written)
+    return written
+
+
+def status_of(written: api.Written) -> int:
+    return 202 if written.unreachable_ports else 200
 
 
 async def write(
@@ -70,7 +78,9 @@ async def write(
         message = f"{name_update(body, index)}: {rejection.message}."
         reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
         raise api.RefusedError(f"The write is refused. {message}", [reason])
-    return api.Written(version=written.version, revision=written.revision)
+    return api.Written(
+        version=written.version, revision=written.revision, unreachable_ports=written.unreachable_ports
+    )
 
 
 @router.get("/{name}/entries", response_model=api.Entries)
