@@ -6,6 +6,9 @@ import struct
 from tasuki.checksums import with_checksum
 from tasuki.errors import InputError
 
+USUAL_SOURCE = "10.0.0.1:49152"
+LONGEST_BYTES = 0xFFFF
+
 _MACS = bytes.fromhex("020000000002020000000001")
 _ETHERNET_HEADER_BYTES = 14
 _PAYLOAD = bytes(32)
@@ -19,7 +22,7 @@ def from_hex(text: str) -> bytes:
         frame = bytes.fromhex(text)
     except ValueError:
         raise InputError("The frame must be pairs of hex digits.") from None
-    if not _ETHERNET_HEADER_BYTES <= len(frame) <= 0xFFFF:
+    if not _ETHERNET_HEADER_BYTES <= len(frame) <= LONGEST_BYTES:
         raise InputError(f"A frame has {_ETHERNET_HEADER_BYTES} to 65,535 bytes, and this has {len(frame)}.")
     return frame
 

@@ -1,9 +1,13 @@
 """Runs p4lang's compiler, where it is installed."""
 
+import os
+import re
+import shlex
 import shutil
 import subprocess
 import tempfile
 from collections.abc import Mapping
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,13 +19,47 @@ from tasuki.p4.bmv2.annotations import annotated
 from tasuki.p4.bmv2.architectures import refuse_other_source
 
 P4C = "p4c-bm2-ss"
+_DEFINE = re.compile(r"[A-Za-z_][A-Za-z0-9_]*(=[^\n\0]*)?")
+
+
+@dataclass(frozen=True, slots=True)
+class Preprocessing:
+    """What p4c is given with `-D`, each as NAME or NAME=VALUE, and with `-I`."""
+
+    defines: tuple[str, ...] = ()
+    include_dirs: tuple[Path, ...] = ()
+
+    def overriding(self, other: "Preprocessing") -> "Preprocessing":
+        """Return both together. These definitions win, and these folders are searched first."""
+        by_name = {define.partition("=")[0]: define for define in (*other.defines, *self.defines)}
+        return Preprocessing(tuple(by_name.values()), (*self.include_dirs, *other.include_dirs))
+
+    def arguments(self, source: Path) -> list[str]:
+        """Folders are given relative to the source, so that the JSON is the same in every checkout.
+
+        p4c pastes these into a shell command as they are, so each is quoted.
+        """
+        for define in self.defines:
+            if not _DEFINE.fullmatch(define):
+                raise InputError(f"{define!r} defines nothing. Give NAME, or NAME=VALUE.")
+        for folder in self.include_dirs:
+            if not folder.is_dir():
+                raise InputError(f"{folder} cannot be searched for included files: there is no such folder.")
+        folders = (os.path.relpath(folder.resolve(), source.parent.resolve()) for folder in self.include_dirs)
+        return [
+            *(f"-D{shlex.quote(define)}" for define in self.defines),
+            *(f"-I{shlex.quote(f'./{folder}')}" for folder in folders),
+        ]
+
+
+NO_PREPROCESSING = Preprocessing()
 
 
 def has_p4c() -> bool:
     return shutil.which(P4C) is not None
 
 
-def compile_p4(source: Path) -> Mapping[str, Any]:
+def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) -> Mapping[str, Any]:
     """The BMv2 JSON of a v1model program. It quotes the source by its bare name, wherever that lies."""
     text, compiler = source.read_text(errors="replace") if source.is_file() else "", shutil.which(P4C)
     if compiler is None:
@@ -37,6 +75,7 @@ def compile_p4(source: Path) -> Mapping[str, Any]:
             Path(folder, f"{name}.json") for name in ("program", "p4info", "entries")
         )
         command = [str(Path(compiler).absolute()), f"./{source.name}", "-o", str(compiled)]
+        command += preprocessing.arguments(source)
         run = partial(subprocess.run, cwd=source.parent, capture_output=True, text=True, errors="replace")
         describing = ["--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries)]
         if not run([*command, *describing]).returncode and compiled.exists():

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import yaml
 
+from tasuki.client.testing import run_tests_of
 from tasuki.cluster import running_cluster
 from tasuki.fabric import load_fabric, load_service
 
@@ -30,7 +31,7 @@ def steps_of(page):
 
 def wording(text):
     """Without the figures and the switches, which are the search's to choose."""
-    return " ".join(re.sub(r"(pod|plane)\d-\w+|\d[\d,]*", "N", text).split())
+    return " ".join(re.sub(r"(pod|plane)\d-\w+|\d[\d,]*(\.\d+)?", "N", text).split())
 
 
 def run_steps(steps, folder, **variables):
@@ -78,3 +79,9 @@ def test_the_guide_to_changing_the_fabric_runs_as_written(tmp_path):
 def test_the_formats_that_are_shown_can_be_read():
     fabric, deployment = map(yaml.safe_load, blocks("api.md", "yaml"))
     assert load_service(deployment, load_fabric(fabric)).ports
+
+
+def test_the_tests_that_are_shown_pass_on_the_firewall(tmp_path):
+    (tests := tmp_path / "tests.yaml").write_text(*blocks("trying-an-edit.md", "yaml"))
+    report = run_tests_of(ROOT / "examples/deployments/firewall.json", tests)
+    assert (report.passed, report.failed) == (4, 0)

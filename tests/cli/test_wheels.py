@@ -101,4 +101,8 @@ def test_the_client_alone_is_small_deploys_and_says_what_it_lacks(source, tmp_pa
         ):
             finished = run(installed, *command, "--state", tmp_path / "state")
             assert finished.returncode == 0, finished.stderr
+    firewall, vectors = (
+        ROOT / "examples" / folder / "firewall.json" for folder in ("deployments", "vectors")
+    )
+    assert "25 tests passed" in run(installed, "test", firewall, "--tests", vectors).stdout
     assert "only tasuki-client is installed" in run(installed, "demo").stderr

@@ -277,7 +277,7 @@ async def test_a_graph_comes_from_its_worker_as_bytes(monkeypatch):
         return job()
 
     graph = api.Graph(name="app", version=1, carried_bytes=(), tables=(), edges=())
-    monkeypatch.setattr(splits, "_latest", AsyncMock(return_value=(b"", None)))
+    monkeypatch.setattr(splits, "_stored", AsyncMock(return_value=(b"", None)))
     monkeypatch.setattr(splits, "_graph", lambda *_: graph)
     answer = await splits.graph(SimpleNamespace(workers=SimpleNamespace(run=run)), None, None, "tenant")
     assert api.Graph.model_validate_json(answer) == graph

@@ -87,10 +87,25 @@ from tasuki.api.programs import (
     TraceStep,
 )
 from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
+from tasuki.api.trials import (
+    LONGEST_SAMPLING_S,
+    MOST_REPLAYED_PACKETS,
+    OWN_DROPS,
+    USUAL_SAMPLING_S,
+    GrownValue,
+    Replay,
+    ReplayCause,
+    ReplayedPacket,
+    Verdicts,
+)
 
 __all__ = [
+    "LONGEST_SAMPLING_S",
+    "MOST_REPLAYED_PACKETS",
     "NAME_PATTERN",
+    "OWN_DROPS",
     "PROBLEM_MEDIA_TYPE",
+    "USUAL_SAMPLING_S",
     "Acknowledgement",
     "BlockedSwitch",
     "BrokenLink",
@@ -127,6 +142,7 @@ __all__ = [
     "Graph",
     "GraphEdge",
     "GraphTable",
+    "GrownValue",
     "Home",
     "Hop",
     "Host",
@@ -152,6 +168,9 @@ __all__ = [
     "Refusal",
     "RefusedError",
     "Register",
+    "Replay",
+    "ReplayCause",
+    "ReplayedPacket",
     "Reprogramming",
     "Resource",
     "ResourceCapacity",
@@ -178,6 +197,7 @@ __all__ = [
     "TraceRequest",
     "TraceStep",
     "Use",
+    "Verdicts",
     "Version",
     "VniRange",
     "Wave",

@@ -5,6 +5,7 @@ from typing import Any, Literal
 from pydantic import Field, computed_field
 
 from tasuki.api.base import Document, Input, Reason
+from tasuki.api.trials import GrownValue, Replay
 
 
 class Port(Input):
@@ -43,6 +44,8 @@ class DeploymentRequest(Input):
     """
     added_params: dict[str, dict[str, int | str]] = Field(default_factory=dict)
     """By action and parameter, the value that rows get which were written before it had that parameter."""
+    tests: list[dict[str, Any]] | dict[str, Any] | None = None
+    """Packets and what must become of them, or a vectors file. One that fails gets the version refused."""
     ports: list[Port] = Field(min_length=1)
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
@@ -221,6 +224,10 @@ class Plan(Document):
     """From the acknowledgement until it is live, if nothing else is rolling out."""
     warnings: tuple[Reason, ...] = ()
     reasons: tuple[Reason, ...] = ()
+    grown_values: tuple[GrownValue, ...] = ()
+    """If it would add more bytes than now, the values that are new or wider on its widest cut."""
+    replay: Replay | None = None
+    """What it would do to the deployment's own packets, if a replay was asked for and a version serves."""
 
     @computed_field  # type: ignore[prop-decorator]
     @property

@@ -8,7 +8,6 @@ from tasuki import frames
 from tasuki.api.base import HEX_PATTERN, Document, Input
 from tasuki.errors import InputError
 
-LONGEST_FRAME_BYTES = 65535
 _WIDEST_NUMBER_BITS = 128
 
 
@@ -70,7 +69,7 @@ class Saving(Document):
 
 
 class Explanation(Document):
-    """How the latest version is cut. `metadata_bytes` is the tag and the widest cut."""
+    """How a version is cut. `metadata_bytes` is the tag and the widest cut."""
 
     name: str
     version: int
@@ -151,10 +150,10 @@ class TraceRequest(Input):
 
     port: int = Field(ge=0, le=510)
     frame: str | None = Field(
-        default=None, pattern=HEX_PATTERN, min_length=28, max_length=2 * LONGEST_FRAME_BYTES
+        default=None, pattern=HEX_PATTERN, min_length=28, max_length=2 * frames.LONGEST_BYTES
     )
     """An Ethernet frame, in hex."""
-    source: str = "10.0.0.1:49152"
+    source: str = frames.USUAL_SOURCE
     destination: str | None = None
     tcp: bool = False
 
@@ -216,6 +215,10 @@ class Trace(Document):
     steps: tuple[TraceStep, ...] = ()
     dropped_by: str | None = None
     """Where `drop` is "program": the statement, its line, and what led to it."""
+    changed_fields: dict[str, Value] = Field(default_factory=dict)
+    """The fields with which it leaves that differ from those with which it entered, but for checksums."""
+    serves: bool = True
+    """False for a file, or a version that waits. That has no routes, so no `hops`, and `generation` is 0."""
 
 
 class DropSampleRequest(Input):

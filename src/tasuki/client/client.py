@@ -118,8 +118,22 @@ class Client:
             api.Acknowledgement, Request("POST", path, SOLVE_TIMEOUT_S, None, query, uuid.uuid4().hex)
         )
 
-    def plan(self, name: str, body: bytes) -> api.Plan:
-        return self._ask(api.Plan, Request("POST", _path("deployments", name, "plan"), SOLVE_TIMEOUT_S, body))
+    def plan(self, name: str, body: bytes, *, replay_s: float | None = None) -> api.Plan:
+        """With `replay_s`, it samples the deployment's packets for at most so long, and replays them."""
+        query = {} if replay_s is None else {"replay": "true", "replay_s": str(replay_s)}
+        path = _path("deployments", name, "plan")
+        return self._ask(api.Plan, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
+
+    def explain_document(self, name: str, body: bytes) -> api.Explanation:
+        """Explain a deployment that has not been submitted."""
+        path = _path("deployments", name, "plan", "explanation")
+        return self._ask(api.Explanation, Request("POST", path, SOLVE_TIMEOUT_S, body))
+
+    def trace_document(self, name: str, body: bytes, packet: api.TraceRequest) -> api.Trace:
+        """Trace a packet through a deployment that has not been submitted."""
+        path = _path("deployments", name, "plan", "trace")
+        query = {"port": str(packet.port), "frame": packet.frame_bytes().hex()}
+        return self._ask(api.Trace, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
 
     def plan_together(self, bodies: Mapping[str, bytes]) -> list[api.Plan]:
         """Plan each deployment, by its name, as if those before it that fit were live."""
@@ -181,8 +195,12 @@ class Client:
     def routes(self, name: str) -> api.Routes:
         return self._get(api.Routes, "deployments", name, "routes")
 
-    def explain(self, name: str) -> api.Explanation:
-        return self._get(api.Explanation, "deployments", name, "explanation")
+    def explain(self, name: str, *, version: int | None = None) -> api.Explanation:
+        path = _path("deployments", name, "explanation")
+        return self._ask(api.Explanation, Request("GET", path, READ_TIMEOUT_S, query={"version": version}))
+
+    def verdicts(self, name: str) -> api.Verdicts:
+        return self._get(api.Verdicts, "deployments", name, "verdicts")
 
     def graph(self, name: str) -> api.Graph:
         return self._get(api.Graph, "deployments", name, "graph", timeout_s=SOLVE_TIMEOUT_S)
@@ -206,8 +224,13 @@ class Client:
             registers.append(part.model_copy(update={"cells": cells}))
         return registers
 
-    def trace(self, name: str, packet: api.TraceRequest) -> api.Trace:
-        return self._tell(api.Trace, "POST", packet, "deployments", name, "trace")
+    def trace(self, name: str, packet: api.TraceRequest, *, version: int | None = None) -> api.Trace:
+        """Trace the version that serves, or else one that waits to."""
+        content, path = (
+            packet.model_dump_json(exclude_unset=True).encode(),
+            _path("deployments", name, "trace"),
+        )
+        return self._ask(api.Trace, Request("POST", path, SOLVE_TIMEOUT_S, content, {"version": version}))
 
     def send_packet(self, name: str, packet: api.TraceRequest) -> None:
         """Send one real packet in by a port."""

@@ -16,12 +16,19 @@ from tasuki.inputs import (
     read_file,
     rows_from_commands,
 )
+from tasuki.p4c import NO_PREPROCESSING, Preprocessing
 
 _ROWS = "table_entries"
 _P4INFO_ADVICE = "Run `tasuki init` on the program to write one, and name this file there as `p4info`."
 
 
-def read_deployment(path: Path, *, name: str | None = None) -> tuple[str, bytes]:
+def read_deployment(
+    path: Path,
+    *,
+    name: str | None = None,
+    preprocessing: Preprocessing = NO_PREPROCESSING,
+    with_tests: bool = True,
+) -> tuple[str, bytes]:
     """The name is the one given, or else the file's `name` key, or else the file's own."""
     _check_is_deployment_file(path)
     keys = dict(_read_object(path))
@@ -32,7 +39,9 @@ def read_deployment(path: Path, *, name: str | None = None) -> tuple[str, bytes]
     if "pkgInfo" in keys or "pkg_info" in keys:
         raise _not_a_deployment(path, "a P4Info", _P4INFO_ADVICE)
     keys["name"] = name = name or name_of(keys, path)
-    return name, inline_deployment(keys, path)
+    if not with_tests:
+        keys.pop("tests", None)
+    return name, inline_deployment(keys, path, preprocessing)
 
 
 def _check_is_deployment_file(path: Path) -> None:

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
@@ -16,6 +16,7 @@ from tasuki.entries.groups import check_groups
 from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding.pages import RegisterCopy
 from tasuki.p4 import (
     FAN_OUT_TABLES,
     Entries,
@@ -47,6 +48,7 @@ from tasuki.split import (
     tables_left_out,
     with_omissions,
 )
+from tasuki.trial import Sandbox
 from tasuki.writes import Kept
 
 
@@ -54,6 +56,8 @@ class Target(Protocol):
     """A segment as a switch holds it."""
 
     def load_bank(self, entries: Entries) -> object: ...
+
+    def sandbox(self, bank: Any, registers: Mapping[str, RegisterCopy]) -> Sandbox: ...
 
 
 TargetCompiler = Callable[[Program], Target]
@@ -95,21 +99,9 @@ def compile_version(
         previous = previous.as_a_hint()
     targets = _Targets(job, target_compiler)
 
-    def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
-        program = request.load_program(without=without, is_new=True)
-        entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
-        if kept:
-            entries = starting_entries(Catalog.decode(kept.catalog), entries)
-        selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
-        check_groups(selecting, entries)
-        if request.p4info is not None:
-            schema = Schema.of(program, load_profiles(request.program))
-            load_pipeline(program, schema, request.p4info, load_externs(request.program), Settings())
-        return program, entries
-
     try:
         found = split_with_what_fits(
-            load,
+            partial(load_version, request, kept, meter_rates),
             lambda p: _split(job, p, source, previous, targets),
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
@@ -167,6 +159,25 @@ def compile_version(
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
     return Compiled(build, made | ({build.unused_presets: idle_bank} if idle else {}))
+
+
+def load_version(
+    request: Request,
+    kept: Kept | None,
+    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None,
+    without: tuple[str, ...] = (),
+) -> tuple[Program, Entries]:
+    """Return a new version's program, and the entries that it starts from."""
+    program = request.load_program(without=without, is_new=True)
+    entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
+    if kept:
+        entries = starting_entries(Catalog.decode(kept.catalog), entries)
+    selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
+    check_groups(selecting, entries)
+    if request.p4info is not None:
+        schema = Schema.of(program, load_profiles(request.program))
+        load_pipeline(program, schema, request.p4info, load_externs(request.program), Settings())
+    return program, entries
 
 
 def catalog_of(name: str, body: bytes) -> bytes:

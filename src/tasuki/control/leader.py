@@ -29,6 +29,7 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
+from tasuki.entries import View
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
@@ -83,7 +84,8 @@ class Document:
     Its own rows keep the buckets that they have by the present `meter_rates`.
     `ended_rows` warn of the rows whose counts and buckets do not outlast a change of keys.
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
-    returns the document to compile instead if they have made that build wrong.
+    returns the document to compile instead if they have made that build wrong. Before any of that, `trial` is
+    shown the document, with its `merged_rows` if it keeps entries. Any result but None is the answer.
     """
 
     body: bytes
@@ -92,8 +94,10 @@ class Document:
     written_rows: Mapping[str, int] | None = None
     meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None
     ended_rows: tuple[Reason, ...] = ()
+    merged_rows: View | None = None
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
+    trial: "Callable[[Document], Awaitable[object]] | None" = None
 
 
 @dataclass(slots=True)
@@ -144,7 +148,7 @@ class Leader:
         self.informed = asyncio.Event()
         self.timings = EditTimings()
         self.churn = Churn()
-        self._target_compiler = settings.target_compiler
+        self.target_compiler = settings.target_compiler
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
         self._reconciler = Reconciler(
@@ -454,7 +458,7 @@ class Leader:
                 job,
                 document.request,
                 earlier,
-                self._target_compiler,
+                self.target_compiler,
                 document.kept,
                 document.written_rows,
                 document.meter_rates,

@@ -23,7 +23,7 @@ from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.digests import digest_table
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
-_REPLACED_KEYS = ("program", "entries", "keep_entries", "added_params", "p4info", "cookie")
+_REPLACED_KEYS = ("program", "entries", "keep_entries", "added_params", "p4info", "cookie", "tests")
 _DEVICE_DATA_FIELD = 3
 _BYTES_FOR_EACH_PICKLED = 8
 

@@ -17,7 +17,7 @@ from tasuki.addresses import host_and_port
 from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
-from tasuki.inputs import plain_request
+from tasuki.inputs import COMPILER_KEYS, plain_request
 from tasuki.json_text import whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
@@ -37,7 +37,7 @@ _IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
 @dataclass(frozen=True, slots=True)
 class Request:
-    """`program` and `entries` are still JSON. `digest` is that of the whole body.
+    """`program`, `entries` and `tests` are still JSON. `digest` is that of the whole body.
 
     The program has been told by the P4Info which of its `entries` are not const.
     """
@@ -52,6 +52,7 @@ class Request:
     cookie: int | None = None
     added_params: Mapping[str, Mapping[str, Value]] = field(default_factory=dict)
     key_changes: KeyChanges = field(default_factory=dict)
+    tests: bytes | None = None
 
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
@@ -69,6 +70,7 @@ def read_request(name: str, body: bytes) -> Request:
         program, entries = bytes(keys.pop("program", b"")), bytes(keys.pop("entries", b"null"))
         p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
         changes = bytes(keys.pop("key_changes", b"{}"))
+        tests = bytes(keys.pop("tests", b"null"))
         rest = _decode_service_keys(keys)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"The deployment is not a JSON object: {error}.") from None
@@ -78,6 +80,12 @@ def read_request(name: str, body: bytes) -> Request:
     for key, inline in (("program", program), ("entries", entries)):
         if not inline.startswith(b"{"):
             raise InputError(f"The deployment's `{key}` must be given inline, as an object.")
+    if not tests.startswith((b"[", b"{", b"null")):
+        raise InputError("The deployment's `tests` must be given inline, as a list.")
+    for key in rest.keys() & COMPILER_KEYS:
+        raise InputError(
+            f"`{key}` is for a file that names P4 source. A program that is sent is compiled already."
+        )
     keep_entries = rest.get("keep_entries")
     if not isinstance(keep_entries, bool | None):
         raise InputError("The deployment's `keep_entries` must be true or false.")
@@ -91,7 +99,17 @@ def read_request(name: str, body: bytes) -> Request:
     program = as_described(program, text)
     service = read_service(rest)
     return Request(
-        name, service, program, entries, digest(body), keep_entries, text, number, added_params, key_changes
+        name,
+        service,
+        program,
+        entries,
+        digest(body),
+        keep_entries,
+        text,
+        number,
+        added_params,
+        key_changes,
+        None if tests == b"null" else tests,
     )
 
 

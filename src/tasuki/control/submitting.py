@@ -20,7 +20,7 @@ from tasuki.control.key_changes import correct_key_changes, ended_rows, inherit_
 from tasuki.control.leader import Document, Leader
 from tasuki.control.pipeline_configs import keep_settings
 from tasuki.digests import digest
-from tasuki.entries import Catalog, Schema
+from tasuki.entries import Catalog, Schema, View
 from tasuki.entries.items import encode
 from tasuki.entries.merging import Edit, Merged, Mode, SetAside
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
@@ -54,18 +54,18 @@ async def submit(leader: Leader, submission: Submission, document: Document, *, 
 
 async def dry_run(leader: Leader, submission: Submission, document: Document) -> Submitted:
     """Return a `Proposal` or a `Refusal`. It waits for no edit, and no write notices it."""
-    known = _own_deployment(leader, submission)
+    known = own_deployment(leader, submission)
     if known is None:
-        return Submitted(await leader.ask(reconciler.DryRun(submission), document))
+        return Submitted(await _ask_after_trial(leader, reconciler.DryRun(submission), document))
     return await _Edit(leader, known, submission, document, dry=True).run()
 
 
 async def _submit(leader: Leader, submission: Submission, document: Document, of: str | None) -> Submitted:
-    known = _own_deployment(leader, submission)
+    known = own_deployment(leader, submission)
     if of is not None and (known is None or known.id != of):
         raise NotFoundError(f"{submission.name} is deleted.")
     if known is None:
-        return Submitted(await leader.ask(reconciler.Submit(submission), document))
+        return Submitted(await _ask_after_trial(leader, reconciler.Submit(submission), document))
     key, restores = submission.idempotency_key, submission.restores
     if receipt := intent.earlier_answer(
         leader.state, submission.name, key, document=submission.sent, restores=restores
@@ -89,7 +89,12 @@ async def _submit(leader: Leader, submission: Submission, document: Document, of
     return await _submit(leader, submission, document, of)
 
 
-def _own_deployment(leader: Leader, submission: Submission) -> Deployment | None:
+async def _ask_after_trial(leader: Leader, request: reconciler.Request, document: Document) -> Any:
+    verdict = await document.trial(document) if document.trial else None
+    return await leader.ask(request, document) if verdict is None else verdict
+
+
+def own_deployment(leader: Leader, submission: Submission) -> Deployment | None:
     """Another tenant's is none, and the reconciler will say that the name is taken."""
     known = leader.state.named(submission.name)
     return known if known and submission.caller.tenant in (None, known.tenant) else None
@@ -134,6 +139,8 @@ class _Edit:
             document = replace(
                 document, kept=kept, blobs={change.set_aside: blob} if blob else {}, revise=revise
             )
+            if kept:
+                document = replace(document, merged_rows=View(merged.catalog.schema, merged.result))
             discarded += merged.discarded
         if document.kept is None:
             meter_rates = await entries.meter_rates(self.known)
@@ -289,7 +296,8 @@ class _Edit:
                 document, blobs={**document.blobs, submission.as_submitted: self.document.body}
             )
         asking = reconciler.DryRun if self.dry else reconciler.Submit
-        return await self.leader.ask(asking(submission), document)
+        document = replace(document, trial=self.document.trial)
+        return await _ask_after_trial(self.leader, asking(submission), document)
 
     @property
     def _tenant(self) -> str | None:

@@ -104,6 +104,8 @@ class Merged:
     restored_rows: int = 0
     misfits: list[str] = field(default_factory=list)
     successors: dict[str, Successors] = field(default_factory=dict)
+    result: Contents = field(default_factory=Contents)
+    """The new version's items, only to be read. A space that stays as it is shares the present items."""
 
 
 def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
@@ -132,8 +134,7 @@ class _Merge:
         self._follower = Follower(self._origin, self._schema, drops_arguments=edit.mode is Mode.UNDO)
         self._base: dict[Space, Items] = {}
         self._merged = Merged(Catalog(self._schema, self._base), SetAside(self._origin, {}))
-        self._result = Contents()
-        """The new version's items. They are only for looking up and for measuring."""
+        self._result = self._merged.result
         self._const_rows: dict[Space, Rows] = {}
         """The program's own, in tables whose other rows can be written. They win over any write."""
         self._step = items.Step(ITEMS_IN_A_STEP)

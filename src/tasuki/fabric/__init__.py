@@ -10,6 +10,7 @@ from tasuki.fabric.documents import (
     load_fabric,
     load_service,
     parse_document,
+    parse_value,
     read_service,
 )
 from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
@@ -55,6 +56,7 @@ __all__ = [
     "overuse",
     "pack",
     "parse_document",
+    "parse_value",
     "read_service",
     "stage_use",
     "sum_stage_use",

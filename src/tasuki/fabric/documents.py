@@ -17,7 +17,18 @@ from tasuki.json_text import as_utf8, parse_json
 
 _DROP_PORT = 511
 _MOST = 1 << 31
-_PASSED_OVER = ("name", "program", "entries", "keep_entries", "added_params", "p4info", "cookie")
+_PASSED_OVER = (
+    "name",
+    "program",
+    "entries",
+    "keep_entries",
+    "added_params",
+    "p4info",
+    "cookie",
+    "tests",
+    "defines",
+    "include_dirs",
+)
 
 _Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.:-]*\Z", max_length=100)]
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=_MOST)]
@@ -98,10 +109,15 @@ _NESTED: Mapping[str, type[msgspec.Struct]] = {
 _Shape = TypeVar("_Shape", bound=msgspec.Struct)
 
 
+def parse_value(text: bytes, what: str) -> Any:
+    """Reads JSON or YAML. `what` names it in errors."""
+    text = as_utf8(text)
+    return (parse_json if text.lstrip().startswith((b"{", b"[")) else parse_yaml)(text, what)
+
+
 def parse_document(text: bytes, what: str) -> Mapping[str, Any]:
     """Reads a JSON or YAML object. `what` names it in errors."""
-    text = as_utf8(text)
-    document = (parse_json if text.lstrip().startswith((b"{", b"[")) else parse_yaml)(text, what)
+    document = parse_value(text, what)
     if not isinstance(document, dict):
         raise InputError(f"{what} must be an object with keys.")
     return document

@@ -106,6 +106,25 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
         return self.unpacked().cast(shape or self.shape).nonzero()
 
 
+class RegisterCopy(NamedTuple):
+    """A register's pages, all in one shape, and the cells that presets set on top of them."""
+
+    shape: Shape
+    pages: list[Page]
+    presets: Presets
+
+    @classmethod
+    def taken_up(cls, pages: list[Page], shape: Shape, presets: Presets | None) -> "RegisterCopy":
+        """Return what a version makes of a register. One that gives no `presets` changes no cell."""
+        cast, had = [], dict[int, bytes]()
+        for page in pages:
+            if page.start < shape.size:
+                span = page.unpacked().cast(shape)
+                cast.append(page if page.shape == shape else span.packed(page.booted_us))
+                had.update(span.presets)
+        return cls(shape, cast, {} if presets is None else changed_presets(had, presets))
+
+
 def cell_words(width_bits: int) -> int:
     return max(1, -(-width_bits // (8 * WORD_BYTES)))
 

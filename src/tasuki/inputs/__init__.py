@@ -4,11 +4,13 @@ The commands, `tasuki place` and the HTTP API all read through here, so each tak
 
 deployments     a deployment's file or request: its name, and the program, entries and P4Info that it names
 runtime_files   the P4 tutorials' runtime files, as loosely as their own loader reads them
+packet_tests    a deployment's `tests`: packets, and what must become of them
 commands        files of simple_switch_CLI commands
 """
 
 from tasuki.inputs.commands import are_commands, entries_from_commands, rows_from_commands
 from tasuki.inputs.deployments import (
+    COMPILER_KEYS,
     inline_deployment,
     name_of,
     plain_request,
@@ -16,9 +18,12 @@ from tasuki.inputs.deployments import (
     read_file,
     read_program,
 )
+from tasuki.inputs.packet_tests import PacketTest, read_tests
 from tasuki.inputs.runtime_files import plain_entries
 
 __all__ = [
+    "COMPILER_KEYS",
+    "PacketTest",
     "are_commands",
     "entries_from_commands",
     "inline_deployment",
@@ -28,5 +33,6 @@ __all__ = [
     "read_entries",
     "read_file",
     "read_program",
+    "read_tests",
     "rows_from_commands",
 ]

@@ -9,12 +9,16 @@ from typing import Any
 import msgspec
 
 from tasuki.errors import InputError
-from tasuki.fabric import parse_document
+from tasuki.fabric import parse_document, parse_value
 from tasuki.inputs.commands import are_commands, entries_from_commands
+from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
 from tasuki.json_text import as_utf8, parse_json, reject_repeated_keys
 from tasuki.p4 import BINARY_P4INFO_PREFIX
-from tasuki.p4c import compile_p4
+from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
+
+COMPILER_KEYS = ("defines", "include_dirs")
+"""These tell p4c how to compile a file's program, and so are never sent."""
 
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")
 """No text has one. In a binary P4Info, the tag of every id is one."""
@@ -40,10 +44,11 @@ def name_of(keys: Mapping[str, Any], file: Path) -> str:
     return str(name)
 
 
-def read_program(path: Path) -> bytes:
+def read_program(path: Path, preprocessing: Preprocessing = NO_PREPROCESSING) -> bytes:
     """Return a program's JSON. P4 source is compiled."""
     if path.suffix.lower() == ".p4":
-        return _encode(compile_p4(path), path)
+        return _encode(compile_p4(path, preprocessing), path)
+    _refuse_preprocessing(preprocessing, str(path))
     text = as_utf8(read_file(path))
     if text.lstrip().startswith(b"{"):
         return text
@@ -67,14 +72,18 @@ def read_entries(given: Path | str | Mapping[str, Any], program: bytes) -> Mappi
     return plain_entries(given)
 
 
-def inline_deployment(keys: Mapping[str, Any], file: Path) -> bytes:
+def inline_deployment(
+    keys: Mapping[str, Any], file: Path, preprocessing: Preprocessing = NO_PREPROCESSING
+) -> bytes:
     """Return a deployment as JSON, with the content of each file that it names."""
-    inlined = dict(keys)
+    inlined = {key: value for key, value in keys.items() if key not in COMPILER_KEYS}
+    preprocessing = preprocessing.overriding(_preprocessing_in(keys, file))
     match keys.get("program"):
         case str(pointer) if pointer:
-            program = read_program(file.parent / pointer)
+            program = read_program(file.parent / pointer, preprocessing)
             inlined["program"] = _decode_program(program, file.parent / pointer)
         case dict(inline):
+            _refuse_preprocessing(preprocessing, f"The program in {file}")
             program = _encode(inline, file)
         case _:
             raise InputError(f"{file} needs a `program`: a .p4 file, or the JSON that p4c-bm2-ss wrote.")
@@ -88,7 +97,29 @@ def inline_deployment(keys: Mapping[str, Any], file: Path) -> bytes:
             inlined["p4info"] = _p4info_text(read_file(file.parent / pointer))
         case dict(inline):
             inlined["p4info"] = _encode(inline, file).decode()
+    match keys.get("tests"):
+        case str(pointer):
+            path = file.parent / pointer
+            inlined["tests"] = parse_value(read_file(path), str(path))
+            read_tests(inlined["tests"], str(path))
     return _encode(inlined, file)
+
+
+def _preprocessing_in(keys: Mapping[str, Any], file: Path) -> Preprocessing:
+    lists = []
+    for key, example in zip(COMPILER_KEYS, ("[DEBUG, SIZE=1024]", "[../include]"), strict=True):
+        try:
+            lists.append(msgspec.convert(keys.get(key), list[str] | None) or [])
+        except msgspec.ValidationError:
+            raise InputError(f"The `{key}` in {file} must be a list, such as {example}.") from None
+    return Preprocessing(tuple(lists[0]), tuple(file.parent / folder for folder in lists[1]))
+
+
+def _refuse_preprocessing(preprocessing: Preprocessing, program: str) -> None:
+    if preprocessing != NO_PREPROCESSING:
+        raise InputError(
+            f"{program} is compiled already. -D, -I, `defines` and `include_dirs` are for a .p4 file."
+        )
 
 
 def plain_request(body: bytes) -> bytes:

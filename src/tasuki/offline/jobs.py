@@ -9,12 +9,13 @@ import msgspec
 
 from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.inputs import read_entries, read_program
+from tasuki.inputs import read_entries, read_program, read_tests
 from tasuki.offline.workload import Deployment, naming
 from tasuki.p4 import Entries, Omission, Program, find_omissions, load_entries, load_program
 from tasuki.p4.faults import Document
 from tasuki.place import Chain
 from tasuki.split import Limits, Solver, Split, segment_entries, split, split_with_what_fits, with_omissions
+from tasuki.trial import Unsplit, failed_tests, refusal_for
 
 Cost = tuple[int, int]
 """Carried bytes, and then segments."""
@@ -91,6 +92,8 @@ def _compile(job: Job) -> Compiled | Refusal | None:
             improve=job.previous is not None,
         )
 
+    if job.previous is None and (refusal := _run_tests(job.deployment)):
+        return refusal
     load = partial(_load, job.deployment.program, job.deployment.entries)
     outcome = split_with_what_fits(load, split_program, job.previous)
     if isinstance(outcome, Refusal):
@@ -104,6 +107,16 @@ def _compile(job: Job) -> Compiled | Refusal | None:
         segment_entries(program, found, entries),
         Chain.of(job.deployment.name, job.deployment.service, found),
     )
+
+
+def _run_tests(deployment: Deployment) -> Refusal | None:
+    if deployment.tests is None:
+        return None
+    text, _ = _read(deployment.program, deployment.entries)
+    program, entries = _load(deployment.program, deployment.entries, ())
+    version = Unsplit(deployment.name, text, program, entries, deployment.service)
+    failures = failed_tests(version, read_tests(msgspec.json.decode(deployment.tests)))
+    return refusal_for(failures, version) if failures else None
 
 
 @lru_cache(maxsize=8)

@@ -10,7 +10,7 @@ import msgspec
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Fabric, Service, load_fabric, load_service, parse_document
-from tasuki.inputs import inline_deployment, name_of
+from tasuki.inputs import COMPILER_KEYS, inline_deployment, name_of
 from tasuki.p4runtime.p4info import as_described
 
 _SUFFIXES = (".json", ".yaml", ".yml")
@@ -25,6 +25,7 @@ class Deployment:
     service: Service
     program: Path | bytes
     entries: Path | bytes | None
+    tests: bytes | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,10 +107,13 @@ def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
         raise InputError(f"deployment.name: {name!r} cannot name a folder of the plan.")
     if (program := _source(document, "program", file.parent)) is None:
         raise InputError("deployment.program is missing.")
-    if document.get("p4info") is not None:
+    tests = None
+    if any(document.get(key) is not None for key in ("p4info", "tests", *COMPILER_KEYS)):
         keys = msgspec.json.decode(inline_deployment(document, file))
-        program = as_described(msgspec.json.encode(keys["program"]), str(keys["p4info"]))
-    return Deployment(name, file, service, program, _source(document, "entries", file.parent))
+        p4info = None if keys.get("p4info") is None else str(keys["p4info"])
+        program = as_described(msgspec.json.encode(keys["program"]), p4info)
+        tests = None if keys.get("tests") is None else msgspec.json.encode(keys["tests"])
+    return Deployment(name, file, service, program, _source(document, "entries", file.parent), tests)
 
 
 def _source(document: Mapping[str, Any], key: str, folder: Path) -> Path | bytes | None:

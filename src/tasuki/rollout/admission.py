@@ -106,6 +106,8 @@ class Proposal:
     build: Build
     placement: Placement
     edit: intent.Edit
+    split: bytes
+    """The blob that the build names. A dry run stores none."""
     moves: tuple[PlannedMove, ...] = ()
 
     def suppose_live(self, draft: Situation) -> None:
@@ -258,6 +260,7 @@ class Admission:
         edit = self._edit(submission)
         self._check_quota(submission)
         subject, tried = _subject(edit, submission), []
+        splits: dict[str, bytes] = {}
 
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
             latest = replace(self._edit(submission), deployment=edit.deployment)
@@ -266,6 +269,7 @@ class Admission:
         def propose(compiled: Compiled) -> Procedure[Proposal | Refusal]:
             build = compiled.build
             tried.append(build)
+            splits[build.split] = compiled.blobs.get(build.split, b"")
             outcome = yield from self.place(
                 edit.deployment,
                 build.chain,
@@ -275,7 +279,8 @@ class Admission:
             )
             if isinstance(outcome, Refusal):
                 return outcome
-            return Proposal(build, outcome.target(outcome.deployments[edit.deployment]).placement, edit)
+            placement = outcome.target(outcome.deployments[edit.deployment]).placement
+            return Proposal(build, placement, edit, splits[build.split])
 
         yield from self._check_ports(edit, submission)
         outcome = yield from self.first_split_that_fits(subject, propose)
@@ -283,7 +288,7 @@ class Admission:
             room_maker = self.room_maker(subject, decide)
             for build in _worth_making_room_for(tried):
                 if plan := (yield from room_maker.plan(build)):
-                    return Proposal(build, plan.placement, edit, plan.moves)
+                    return Proposal(build, plan.placement, edit, splits[build.split], plan.moves)
         return outcome
 
     # Checking

@@ -27,6 +27,7 @@ from tasuki.cli.display.fabric import (
 from tasuki.cli.display.hardware import fabric_change, fabric_plan, fabric_refusal, machines
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.room import capacity
+from tasuki.cli.display.trials import tested_files
 from tasuki.cli.display.words import plain
 
 __all__ = [
@@ -59,6 +60,7 @@ __all__ = [
     "switches",
     "tables",
     "tenants",
+    "tested_files",
     "trace",
     "versions",
     "waves",

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from rich.text import Text
 
 from tasuki import api
+from tasuki.cli.display import trials
 from tasuki.cli.display.fabric import drained_share
 from tasuki.cli.display.words import (
     Lines,
@@ -227,6 +228,7 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
                 "bytes added",
                 f"{change(lambda each: each.metadata_bytes)} of {shown.budget_bytes}",
             ),
+            ("newly carried", trials.grown(shown)),
             ("tenant MTU", change(lambda each: each.tenant_mtu_bytes)),
             ("segments", change(lambda each: each.segments)),
             ("switches to drain", few(shown.switches_to_drain) or "none"),
@@ -239,6 +241,8 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
         where = f"to {few(move.switches)}" if move.switches else "its routes"
         yield plain(f"To make room, {move.name or 'another deployment'} would first {how} {where}.", "yellow")
     yield from reasons(shown.warnings, "yellow")
+    if shown.replay:
+        yield from trials.replay(shown.replay)
     yield plain(
         f"Nothing has changed. Go ahead with `tasuki apply FILE --base-version {shown.base_version}`.", "dim"
     )

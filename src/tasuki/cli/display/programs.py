@@ -1,6 +1,6 @@
 """Cuts, traces, counters and registers."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from ipaddress import IPv4Address
 
 from rich.text import Text
@@ -11,9 +11,10 @@ from tasuki.cli.display.words import Lines, counted, few, indented, plain, table
 _FIRST_CELLS = 4
 
 
-def explanation(shown: api.Explanation) -> Lines:
+def explanation(shown: api.Explanation, *, is_submitted: bool = True) -> Lines:
+    adds = "adds" if is_submitted else "would add"
     yield plain(
-        f"Version {shown.version} of {shown.name} adds {shown.metadata_bytes} of the {shown.budget_bytes} "
+        f"Version {shown.version} of {shown.name} {adds} {shown.metadata_bytes} of the {shown.budget_bytes} "
         f"bytes allowed: a tag of {shown.tag_bytes}, and {shown.metadata_bytes - shown.tag_bytes} on its "
         "widest cut.",
         "bold",
@@ -69,10 +70,11 @@ def trace(shown: api.Trace) -> Lines:
         if hop.segment is not None and (hop.values or hop.carried):
             header = f" (header {hop.carried})" if hop.carried else ""
             yield indented(plain(f"carries {_pairs(hop.values)}{header}", "cyan"))
+    drops, sends = ("drops", "sends") if shown.serves else ("would drop", "would send")
     if shown.drop:
-        yield plain(f"Version {shown.version} drops it: {shown.dropped_by or shown.drop}.", "red")
+        yield plain(f"Version {shown.version} {drops} it: {shown.dropped_by or shown.drop}.", "red")
     else:
-        yield Text(f"Version {shown.version} sends it out of port {shown.out_port}, as:", "green")
+        yield Text(f"Version {shown.version} {sends} it out of port {shown.out_port}, as:", "green")
         yield indented(Text(shown.frame or "", overflow="fold"))
 
 
@@ -84,9 +86,13 @@ def drop_sample(shown: api.DropSample) -> Lines:
     yield Text.assemble(
         plain(f"{packets} from port {shown.port}, dropped at {shown.switch}: "), plain(why, "red")
     )
-    for header, fields in shown.headers.items():
+    yield from headers(shown.headers)
+
+
+def headers(parsed: Mapping[str, Mapping[str, int]], columns: int = 2) -> Lines:
+    for header, fields in parsed.items():
         values = ", ".join(f"{name}={_number(f'{header}.{name}', value)}" for name, value in fields.items())
-        yield indented(Text.assemble(plain(header, "bold"), plain(f"  {values}", "dim")))
+        yield indented(Text.assemble(plain(header, "bold"), plain(f"  {values}", "dim")), columns)
 
 
 def _step(step: api.TraceStep) -> Text:

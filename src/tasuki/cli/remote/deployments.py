@@ -1,12 +1,23 @@
-"""`init`, `apply`, `plan`, `status` and `delete`."""
+"""`init`, `test`, `apply`, `plan`, `status` and `delete`."""
 
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from tasuki.cli.exits import ExitCode
-from tasuki.cli.remote.options import Name, Timeout, remote
+from tasuki.cli.remote.options import (
+    Defines,
+    IncludeDirs,
+    Name,
+    Output,
+    OutputOption,
+    Rename,
+    Timeout,
+    preprocessing,
+    remote,
+)
 from tasuki.errors import ConflictError
 
 if TYPE_CHECKING:
@@ -17,11 +28,19 @@ if TYPE_CHECKING:
 
 PANEL = "Deploy programs"
 
+_USUAL_WATCH_S = 5
+
 app = typer.Typer()
 
 Files = Annotated[list[Path], typer.Argument(help="Deployments, as JSON or YAML.", dir_okay=False)]
-Rename = Annotated[str | None, typer.Option("--name", help="Instead of the name in the file.")]
 Wait = Annotated[bool, typer.Option("--wait", help="Return only once it is live at every port in reach.")]
+
+
+def _percent(text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if 0 <= (percent := float(text.removesuffix("%"))) < 100:
+            return percent
+    raise typer.BadParameter(f"{text!r} is not a percentage from 0 to below 100")
 
 
 @app.command(rich_help_panel=PANEL)
@@ -30,12 +49,16 @@ def init(
     session: "Session",
     program: Annotated[Path, typer.Argument(help="P4 source, or p4c's JSON for BMv2.", dir_okay=False)],
     ports: Annotated[int, typer.Option(min=1, max=510, help="How many, numbered from 1.")] = 2,
+    defines: Defines = None,
+    include_dirs: IncludeDirs = None,
 ) -> None:
     """Write a deployment beside a program, with endpoints and VNIs that you may use on this cluster.
 
     Example:
       tasuki init router.p4 --ports 4
     """
+    import json
+    import os
     import re
 
     from tasuki import p4
@@ -45,12 +68,42 @@ def init(
     out = program.with_suffix(".yaml")
     if out.exists():
         raise ConflictError(f"{out} exists already.")
-    loaded = p4.load_program(read_program(program))
+    loaded = p4.load_program(read_program(program, preprocessing(defines, include_dirs)))
     name = re.sub(r"[^A-Za-z0-9_-]", "-", program.stem).strip("_-") or "program"
-    out.write_text(
-        starter.deployment_text(name, program.name, loaded, starter.free_ports(session.client, ports))
-    )
+    text = starter.deployment_text(name, program.name, loaded, starter.free_ports(session.client, ports))
+    folders = [os.path.relpath(folder, out.parent) for folder in include_dirs or ()]
+    for key, values in (("defines", defines), ("include_dirs", folders)):
+        text += f"{key}: {json.dumps(values)}\n" if values else ""
+    out.write_text(text)
     session.say({"file": out}, f"Wrote {out}. Deploy it with `tasuki apply {out} --wait`.")
+
+
+@app.command(rich_help_panel=PANEL)
+def test(
+    files: Files,
+    tests: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Tests or vectors, instead of the deployment's own.")
+    ] = None,
+    defines: Defines = None,
+    include_dirs: IncludeDirs = None,
+    output: OutputOption = Output.TEXT,
+) -> None:
+    """Run a deployment's `tests` on its program and entries, with no cluster. Exits with 3 if one fails.
+
+    `plan` and `apply` run them too, with the rows that have been written. `trace --as-test` writes one.
+
+    Examples:
+      tasuki test firewall.yaml
+      tasuki test deployments/firewall.json --tests vectors/firewall.json
+    """
+    from tasuki.cli import display
+    from tasuki.cli.remote.session import Terminal
+    from tasuki.client.testing import run_tests_of
+
+    reports = [run_tests_of(file, tests, preprocessing(defines, include_dirs)) for file in files]
+    Terminal(as_json=output is Output.JSON).show(reports, display.tested_files)
+    if any(report.failed for report in reports):
+        raise typer.Exit(ExitCode.REFUSED)
 
 
 @app.command(rich_help_panel=PANEL)
@@ -65,6 +118,27 @@ def apply(
     ] = None,
     message: Annotated[str | None, typer.Option("--message", "-m", help="Why, for the history.")] = None,
     force: Annotated[bool, typer.Option("--force", help="Submit it even if nothing has changed.")] = False,
+    undo_if_drops: Annotated[
+        float | None,
+        typer.Option(
+            parser=_percent,
+            metavar="PERCENT",
+            help="Wait, and undo it if the share of packets that its program drops rises by more points.",
+        ),
+    ] = None,
+    watch_s: Annotated[
+        float | None,
+        typer.Option(
+            "--watch",
+            min=0.5,
+            max=3600,
+            metavar="SECONDS",
+            show_default=str(_USUAL_WATCH_S),
+            help="With --undo-if-drops, for how long.",
+        ),
+    ] = None,
+    defines: Defines = None,
+    include_dirs: IncludeDirs = None,
     timeout_s: Timeout = 300,
 ) -> None:
     """Submit a new version of a deployment. Exits with 3 if it is refused, which changes nothing.
@@ -74,24 +148,34 @@ def apply(
     Examples:
       tasuki apply firewall.yaml --wait
       tasuki apply firewall.yaml --base-version 4 -m 'Open port 443'
+      tasuki apply firewall.yaml --undo-if-drops 5
       tasuki apply deployments/*.json
     """
     from functools import partial
 
+    from tasuki.cli.remote.guarding import GuardedEdit
     from tasuki.client.files import read_deployment
 
     if len(files) > 1 and (name or base_version is not None):
         raise typer.BadParameter("--name and --base-version are for one file")
+    if watch_s is not None and undo_if_drops is None:
+        raise typer.BadParameter("--watch needs --undo-if-drops")
     with session.progress("Reading"):
-        wanted = [read_deployment(file, name=name) for file in files]
-    wait_s, is_any_refused = timeout_s if wait else None, False
+        given = preprocessing(defines, include_dirs)
+        wanted = [read_deployment(file, name=name, preprocessing=given) for file in files]
+    wait_s, is_any_refused = timeout_s if wait or undo_if_drops is not None else None, False
     for each, body in wanted:
         same = None if force else session.client.version_that_is(each, body)
         if same and base_version in (None, same.number):
             _say_unchanged(session, each, same, wait_s=wait_s)
             continue
         send = partial(session.client.apply, each, body, base_version=base_version, message=message)
-        is_any_refused |= not submit(session, each, send, wait_s=wait_s)
+        if undo_if_drops is None:
+            is_any_refused |= not submit(session, each, send, wait_s=wait_s)
+            continue
+        guarded = GuardedEdit(session, each, undo_if_drops, watch_s or _USUAL_WATCH_S, timeout_s)
+        is_any_refused |= not submit(session, each, send, wait_s=wait_s, afterwards=guarded.watch)
+        guarded.raise_if_failed()
     if is_any_refused:
         raise typer.Exit(ExitCode.REFUSED)
 
@@ -112,9 +196,17 @@ def _say_unchanged(session: "Session", name: str, same: "api.Version", *, wait_s
 
 
 def submit(
-    session: "Session", name: str, send: "Callable[[], api.Acknowledgement]", *, wait_s: float | None
+    session: "Session",
+    name: str,
+    send: "Callable[[], api.Acknowledgement]",
+    *,
+    wait_s: float | None,
+    afterwards: "Callable[[int], tuple[dict[str, object], str]] | None" = None,
 ) -> bool:
-    """Shows the acknowledgement or the refusal, and says whether it was the first."""
+    """Shows the acknowledgement or the refusal, and says whether it was the first.
+
+    `afterwards` is given the version's number, and returns more keys and words for the answer.
+    """
     from tasuki import api
     from tasuki.cli import display
     from tasuki.cli.display.words import counted, except_at
@@ -140,7 +232,11 @@ def submit(
     if acknowledged.discarded_rows:
         discarded = counted(acknowledged.discarded_rows, "written row")
         words += f" It discards {discarded}, which `tasuki rollout undo` brings back."
-    session.say(answer, " ".join([words, *(warning.message for warning in acknowledged.warnings)]))
+    words = " ".join([words, *(warning.message for warning in acknowledged.warnings)])
+    if afterwards:
+        keys, more_words = afterwards(acknowledged.version)
+        answer, words = answer | keys, f"{words}\n{more_words}"
+    session.say(answer, words)
     return True
 
 
@@ -150,6 +246,22 @@ def plan(
     session: "Session",
     files: Files,
     name: Rename = None,
+    replay: Annotated[
+        bool, typer.Option("--replay", help="Run both versions on a sample of the deployment's packets.")
+    ] = False,
+    sample_s: Annotated[
+        float | None,
+        typer.Option(
+            "--sample",
+            min=0.1,
+            max=30,
+            metavar="SECONDS",
+            show_default="2",
+            help="With --replay, for how long to wait for 10,000 packets.",
+        ),
+    ] = None,
+    defines: Defines = None,
+    include_dirs: IncludeDirs = None,
 ) -> None:
     """Show what `apply` would do, and change nothing. Exits with 3 if any would be refused.
 
@@ -157,18 +269,29 @@ def plan(
 
     Examples:
       tasuki plan firewall.yaml
+      tasuki plan firewall.yaml --replay
       tasuki plan deployments/*.json
     """
+    from tasuki import api
     from tasuki.cli import display
     from tasuki.client.changes import changes_from_live, discards
     from tasuki.client.files import read_deployment
 
-    client = session.client
+    if sample_s is not None and not replay:
+        raise typer.BadParameter("--sample needs --replay")
+    if replay and files[1:]:
+        raise typer.BadParameter("--replay is for one file")
+    replay_s = (sample_s or api.USUAL_SAMPLING_S) if replay else None
+    client, given = session.client, preprocessing(defines, include_dirs)
     with session.progress("Splitting and placing"):
-        bodies = dict(read_deployment(file, name=name) for file in files)
+        bodies = dict(read_deployment(file, name=name, preprocessing=given) for file in files)
         if len(bodies) < len(files):
             raise typer.BadParameter("each file must be of another deployment")
-        plans = client.plan_together(bodies) if files[1:] else [client.plan(*each) for each in bodies.items()]
+        plans = (
+            client.plan_together(bodies)
+            if files[1:]
+            else [client.plan(*each, replay_s=replay_s) for each in bodies.items()]
+        )
     for planned, (each, body) in zip(plans, bodies.items(), strict=True):
         changes = [] if planned.reasons else [*changes_from_live(client, each, body), *discards(planned)]
         lines = display.plan(planned, changes)
@@ -178,6 +301,8 @@ def plan(
         session.say(None, f"{len(plans) - len(refused)} of {len(plans)} fit together.")
     if refused:
         raise typer.Exit(ExitCode.REFUSED)
+    if replay and plans[0].replay is None:
+        typer.echo("No version serves yet, so there were no packets to replay.", err=True)
 
 
 @app.command(rich_help_panel=PANEL)

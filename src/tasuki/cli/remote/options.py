@@ -12,11 +12,28 @@ import typer
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
     from tasuki.client import Client
+    from tasuki.p4c import Preprocessing
 
 _PANEL = "Finding the cluster"
 
 Name = Annotated[str, typer.Argument(help="The deployment.")]
 Timeout = Annotated[float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait.")]
+
+Rename = Annotated[str | None, typer.Option("--name", help="Instead of the name in the file.")]
+Defines = Annotated[
+    list[str] | None,
+    typer.Option("--define", "-D", metavar="NAME[=VALUE]", help="A macro for a .p4 program, as for p4c."),
+]
+IncludeDirs = Annotated[
+    list[Path] | None,
+    typer.Option("--include-dir", "-I", metavar="DIR", help="Where p4c looks for included files."),
+]
+
+
+def preprocessing(defines: list[str] | None, include_dirs: list[Path] | None) -> "Preprocessing":
+    from tasuki.p4c import Preprocessing
+
+    return Preprocessing(tuple(defines or ()), tuple(include_dirs or ()))
 
 
 class Output(StrEnum):
@@ -24,11 +41,12 @@ class Output(StrEnum):
     JSON = "json"
 
 
+OutputOption = Annotated[Output, typer.Option("--output", "-o", help="For people, or for scripts.")]
+
+
 def _shared(
     *,
-    output: Annotated[
-        Output, typer.Option("--output", "-o", help="For people, or for scripts.")
-    ] = Output.TEXT,
+    output: OutputOption = Output.TEXT,
     state: Annotated[
         Path | None,
         typer.Option(envvar="TASUKI_STATE", metavar="DIR", help="Its state folder.", rich_help_panel=_PANEL),

@@ -1,19 +1,22 @@
 """`explain`, `graph`, `trace`, `counters`, `registers` and `drops`."""
 
+import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tasuki.cli.remote.options import Name, remote
+from tasuki.cli.exits import ExitCode
+from tasuki.cli.remote.options import Defines, IncludeDirs, Name, Rename, preprocessing, remote
 from tasuki.errors import NotFoundError
 from tasuki.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
+    from tasuki.p4c import Preprocessing
 
 PANEL = "Look inside a deployment"
 
@@ -21,6 +24,11 @@ _SAMPLES_A_SECOND = 3
 
 app = typer.Typer()
 
+_FILE_SUFFIXES = (".json", ".yaml", ".yml")
+
+NameOrFile = Annotated[
+    str, typer.Argument(metavar="NAME|FILE", help="A deployment, or a file that has not been submitted.")
+]
 ArrayName = Annotated[
     str | None, typer.Argument(help="Only this one, by its name in the source or its last part.")
 ]
@@ -34,15 +42,58 @@ class GraphFormat(StrEnum):
 
 @app.command(rich_help_panel=PANEL)
 @remote
-def explain(session: "Session", name: Name) -> None:
+def explain(
+    session: "Session",
+    subject: NameOrFile,
+    version: Annotated[int | None, typer.Option(min=1, metavar="N", help="By default the latest.")] = None,
+    name: Rename = None,
+    defines: Defines = None,
+    include_dirs: IncludeDirs = None,
+) -> None:
     """Show which values cross each cut, who writes and reads them, and what would save most bytes.
 
-    Example:
+    Examples:
       tasuki explain firewall
+      tasuki explain firewall.yaml
     """
     from tasuki.cli import display
 
-    session.show(session.client.explain(name), display.explanation)
+    name, body = _read_subject(subject, name, version, preprocessing(defines, include_dirs))
+    if body is None:
+        found = session.client.explain(name, version=version)
+    else:
+        with _showing_a_refusal(session, name), session.progress("Splitting and placing"):
+            found = session.client.explain_document(name, body)
+    session.show(found, lambda _: display.explanation(found, is_submitted=body is None))
+
+
+def _read_subject(
+    subject: str, name: str | None, version: int | None, given: "Preprocessing"
+) -> tuple[str, bytes | None]:
+    """Return a deployment's name, with its document if `subject` is a file. A name may end in .json too."""
+    from tasuki.client.files import read_deployment
+
+    path = Path(subject)
+    if "/" in subject or (path.suffix.lower() in _FILE_SUFFIXES and path.is_file()):
+        if version is not None:
+            raise typer.BadParameter("--version is for a deployment's name, and not for a file")
+        return read_deployment(path, name=name, preprocessing=given, with_tests=False)
+    if name or given.defines or given.include_dirs:
+        raise typer.BadParameter(f"--name, -D and -I are for a file, and there is no file {subject}")
+    return subject, None
+
+
+@contextlib.contextmanager
+def _showing_a_refusal(session: "Session", name: str) -> Iterator[None]:
+    from tasuki import api
+    from tasuki.cli import display
+
+    try:
+        yield
+    except api.RefusedError as refusal:
+        reasons = refusal.reasons
+        session.show({"name": name, "reasons": reasons}, lambda _: display.refusal(name, reasons))
+        raise typer.Exit(ExitCode.REFUSED) from None
 
 
 @app.command(rich_help_panel=PANEL)
@@ -84,7 +135,7 @@ def graph(
 @remote
 def trace(
     session: "Session",
-    name: Name,
+    subject: NameOrFile,
     port: Annotated[int, typer.Option(min=0, max=510, help="Where the packet enters.")],
     source: Annotated[str, typer.Option("--src", metavar="IP:PORT", help="Its source.")] = "10.0.0.1:49152",
     destination: Annotated[
@@ -93,6 +144,15 @@ def trace(
     tcp: Annotated[bool, typer.Option("--tcp", help="A TCP SYN, instead of UDP.")] = False,
     frame: Annotated[str | None, typer.Option(metavar="HEX", help="Or a whole Ethernet frame.")] = None,
     send: Annotated[bool, typer.Option("--send", help="Then send it, as a real packet.")] = False,
+    version: Annotated[
+        int | None, typer.Option(min=1, metavar="N", help="One that waits, instead of the one that serves.")
+    ] = None,
+    as_test: Annotated[
+        bool, typer.Option("--as-test", help="Print a test that expects this outcome, to add to `tests`.")
+    ] = False,
+    name: Rename = None,
+    defines: Defines = None,
+    include_dirs: IncludeDirs = None,
 ) -> None:
     """Follow one packet through the source program line by line, and over the switches.
 
@@ -101,6 +161,7 @@ def trace(
     Examples:
       tasuki trace firewall --port 1 --src 10.0.1.1:4000 --dst 10.0.2.2:443 --tcp
       tasuki trace firewall --port 1 --frame ffffffffffff02000000000108060001
+      tasuki trace firewall.yaml --port 1 --dst 10.0.2.2:53 --as-test >> tests.yaml
     """
     from tasuki import api, frames
     from tasuki.cli import display
@@ -109,10 +170,26 @@ def trace(
         raise typer.BadParameter("give either --dst or --frame")
     packet = frames.build(source, destination, tcp=tcp) if destination else frames.from_hex(frame or "")
     request = api.TraceRequest(port=port, frame=packet.hex())
-    with session.progress(f"{name}: tracing"):
-        found = session.client.trace(name, request)
+    name, body = _read_subject(subject, name, version, preprocessing(defines, include_dirs))
+    if send and (body or version):
+        raise typer.BadParameter("--send is for the version that serves")
+    with _showing_a_refusal(session, name), session.progress(f"{name}: tracing"):
+        if body is None:
+            found = session.client.trace(name, request, version=version)
+        else:
+            found = session.client.trace_document(name, body, request)
     if send:
         session.client.send_packet(name, request)
+    if as_test:
+        from tasuki.client.testing import as_yaml, expecting
+
+        sent = {"src": source, "dst": destination, "tcp": tcp} if destination else {"in": packet.hex()}
+        test = {"port": port, **sent, **expecting(found)}
+        if session.as_json:
+            session.say(test, "")
+        else:
+            print(as_yaml(test), end="")
+        return
     session.show(found, lambda shown: [*display.trace(shown), *["It has been sent."] * send])
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import sys
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import pydantic_core
@@ -20,9 +20,8 @@ _UNWRAPPED_COLUMNS = 400
 
 
 @dataclass(frozen=True, slots=True)
-class Session:
-    client: Client
-    as_json: bool
+class Terminal:
+    as_json: bool = field(kw_only=True)
 
     def show(self, answer: Answer, worded: Callable[[Answer], Iterable[RenderableType]]) -> None:
         if self.as_json:
@@ -53,6 +52,11 @@ class Session:
                 print(printable(latest := words), file=sys.stderr)
 
         yield report
+
+
+@dataclass(frozen=True, slots=True)
+class Session(Terminal):
+    client: Client
 
     def wait_until_live(self, name: str, version: int, timeout_s: float) -> api.Deployment:
         with self.progress(f"{name}: rolling out version {version}") as report:

@@ -259,6 +259,11 @@ class Fleet:
         )
         return msgspec.json.decode(await self._ask(endpoint, order), type=Origin | None)
 
+    async def packet_counts(self, node: str, deployment: str) -> dict[str, int]:
+        """Return what a node has counted of a deployment's packets since it booted, by their fate."""
+        answer = await self._ask(node, externs.PacketCountsQuery(deployment))
+        return msgspec.json.decode(answer, type=dict[str, int])
+
     async def sample(self, switch: str, deployment: str, *, goes_on: bool) -> bytes:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
         return await self._ask(switch, externs.SampleOrder(deployment, goes_on))

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import weakref
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -13,7 +12,7 @@ import msgspec
 
 from tasuki import api, p4
 from tasuki.control.inspection import answers
-from tasuki.control.inspection.narration import Narrator, copies_of
+from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
 from tasuki.control.inspection.traces import MOST_COPIES, Snapshot, most_passes, port_of, serving, snapshot_of
 from tasuki.control.leader import Leader
@@ -21,21 +20,26 @@ from tasuki.control.request import read_request
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.sampling import DroppedPacket, SegmentRun, dropped_packets
 from tasuki.rollout import Deployment, Situation
+from tasuki.trial import copies_of
 
 _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-"""A switch keeps one sample of a deployment at a time."""
+
+
+def sampling_turn(deployment: Deployment) -> asyncio.Lock:
+    """A switch keeps one sample of a deployment at a time."""
+    return _turns.setdefault(deployment.id, asyncio.Lock())
 
 
 async def sample_drops(
     leader: Leader, deployment: Deployment, wanted: api.DropSampleRequest, tenant: str | None
 ) -> bytes:
     """Have the hosts sample for a while, and explain the commonest drops: `api.DropSamples` as JSON."""
-    async with _turns.setdefault(deployment.id, asyncio.Lock()):
+    async with sampling_turn(deployment):
         situation = leader.situation()
         hosts = [switch for switch in serving(situation, deployment)[1].switches if situation.up(switch)]
-        await _sample_at(leader, hosts, deployment, goes_on=True)
+        await sample_at(leader, hosts, deployment, goes_on=True)
         await asyncio.sleep(wanted.duration_s)
-        encoded = await _sample_at(leader, hosts, deployment, goes_on=False)
+        encoded = await sample_at(leader, hosts, deployment, goes_on=False)
     sampled, dropped = await leader.workers.run(partial(_commonest, encoded, wanted.most_packets), tenant)
     if not dropped:
         return api.DropSamples(sampled=sampled, drops=()).model_dump_json().encode()
@@ -53,7 +57,7 @@ async def send_packet(
     await leader.fleet.send_packets_out(port.endpoint, deployment.id, [packet.frame_bytes()], vni=vni)
 
 
-async def _sample_at(
+async def sample_at(
     leader: Leader, hosts: Iterable[str], deployment: Deployment, *, goes_on: bool
 ) -> dict[str, bytes]:
     """Return what each switch has gathered, still encoded. One that does not answer is left out."""
@@ -103,7 +107,7 @@ def _narrated(
     sample: api.DropSample, packet: DroppedPacket, narrator: Narrator, snapshot: Snapshot
 ) -> api.DropSample:
     entries = snapshot.entries.entries(narrator.program.tables())
-    source = p4.Interpreter(narrator.program, entries, state=p4.State(copy.deepcopy(snapshot.registers)))
+    source = p4.Interpreter(narrator.program, entries, state=snapshot.new_state())
     headers = source.parsed_headers(packet.port, packet.frame)
     copies = islice(
         copies_of(source, packet.port, packet.frame, most_passes(snapshot.generation)), MOST_COPIES

@@ -10,9 +10,6 @@ from ipaddress import IPv4Address
 from tasuki import api, p4
 from tasuki.control.inspection.sources import SourceNames
 
-Passes = tuple[p4.Outcome, ...]
-"""What becomes of one copy of a packet, in each of its passes."""
-
 
 class Narrator:
     def __init__(self, document: bytes, entries: bytes | None, *, without: Container[str]) -> None:
@@ -89,18 +86,6 @@ class Narrator:
             action=step.call.action if step.call else None,
             arguments=dict(zip(parameters, step.call.arguments if step.call else (), strict=True)),
         )
-
-
-def copies_of(
-    interpreter: p4.Interpreter, port: int, frame: bytes, max_passes: int, now_us: int = 0
-) -> Iterator[Passes]:
-    """Yield a packet's copies in the order in which a switch makes them. Most packets are their only one."""
-    for outcome in interpreter.process_copies(port, frame, now_us=now_us, trace=True):
-        if outcome.port == p4.PASS_PORT and outcome.frame and max_passes > 1:
-            for later in copies_of(interpreter, p4.PASS_PORT, outcome.frame, max_passes - 1, now_us):
-                yield outcome, *later
-        else:
-            yield (outcome,)
 
 
 def _copies(table: p4.Table, step: p4.Step) -> api.TraceStep:

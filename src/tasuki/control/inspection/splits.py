@@ -7,11 +7,11 @@ from functools import partial
 from tasuki import api, p4
 from tasuki.control import views
 from tasuki.control.builds import decode_split
-from tasuki.control.inspection.sources import SourceNames, sessions_left_out
+from tasuki.control.inspection.sources import SourceNames, document_of, sessions_left_out
 from tasuki.control.leader import Leader
 from tasuki.control.request import read_request
-from tasuki.errors import InputError
-from tasuki.rollout import Deployment, Release, Situation, version_key
+from tasuki.errors import InputError, NotFoundError
+from tasuki.rollout import Deployment, Proposal, Release, Situation
 from tasuki.split import Edge, Split, dependency_graph
 
 LARGEST_GRAPH_BYTES = 64 << 20
@@ -23,22 +23,68 @@ async def split_of(leader: Leader, release: Release) -> Split:
 
 
 async def explain(
-    leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None
+    leader: Leader, situation: Situation, deployment: Deployment, release: Release, tenant: str | None
 ) -> api.Explanation:
-    release = situation.state.target(deployment)
-    body, split = await _latest(leader, situation, deployment)
-    names, extras = await leader.workers.run(partial(_survey, deployment.name, body, split), tenant)
+    body, split = await _stored(leader, situation, deployment, release)
+    return await _explain(leader, situation, release, body, split, tenant)
+
+
+async def explain_proposal(
+    leader: Leader, situation: Situation, proposal: Proposal, body: bytes, number: int, tenant: str | None
+) -> api.Explanation:
+    """Explain what a dry run of the document `body` has made, which would be version `number`."""
+    release = Release(0, number, proposal.build, proposal.placement, situation.now_s)
+    split = await asyncio.to_thread(decode_split, proposal.split)
+    return await _explain(leader, situation, release, body, split, tenant)
+
+
+async def _explain(
+    leader: Leader, situation: Situation, release: Release, body: bytes, split: Split, tenant: str | None
+) -> api.Explanation:
+    names, extras = await leader.workers.run(partial(_survey, release.chain.name, body, split), tenant)
     shown = views.explanation(situation, release, names.renamed(split))
     segments = [each.model_copy(update=extra) for each, extra in zip(shown.segments, extras, strict=True)]
     return shown.model_copy(update={"segments": tuple(segments), "tables": tuple(names.tables)})
 
 
-async def _latest(leader: Leader, situation: Situation, deployment: Deployment) -> tuple[bytes, Split]:
-    """Return the latest version's document and its split."""
-    state, blobs = situation.state, leader.blobs
-    with blobs.reading(state):
-        body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
-        return body, await split_of(leader, state.target(deployment))
+async def _stored(
+    leader: Leader, situation: Situation, deployment: Deployment, release: Release | None = None
+) -> tuple[bytes, Split]:
+    """Return the document and the split of a release, which by default is the latest version's."""
+    release = release or situation.state.target(deployment)
+    with leader.blobs.reading(situation.state):
+        if (body := await document_of(leader, situation.state, deployment, release.version)) is None:
+            raise NotFoundError(f"{deployment.name} no longer keeps version {release.version}.")
+        return body, await split_of(leader, release)
+
+
+async def grown_values(
+    leader: Leader,
+    situation: Situation,
+    deployment: Deployment,
+    proposal: Proposal,
+    body: bytes,
+    tenant: str | None,
+) -> tuple[api.GrownValue, ...]:
+    """List what a dry run of `body` carries on its widest cut, and the latest version does not."""
+    latest = await _stored(leader, situation, deployment)
+    return await leader.workers.run(partial(_grown, deployment.name, latest, body, proposal.split), tenant)
+
+
+def _grown(name: str, latest: tuple[bytes, Split], body: bytes, blob: bytes) -> tuple[api.GrownValue, ...]:
+    """An edit may add or move cuts, so the widest is compared with the earlier one that is most like it."""
+    old, new = (
+        SourceNames(_source(name, document, split)).renamed(split)
+        for document, split in (latest, (body, decode_split(blob)))
+    )
+    widest = max(new.segments, key=lambda segment: segment.carried_bytes).carried
+    cuts = [{value.name: value.bits for value in segment.carried} for segment in old.segments]
+    before = max(cuts, key=lambda cut: sum(min(value.bits, cut.get(value.name, 0)) for value in widest))
+    return tuple(
+        api.GrownValue(**dict(api.CarriedValue.model_validate(value)), bits_before=before.get(value.name, 0))
+        for value in widest
+        if value.bits > before.get(value.name, 0)
+    )
 
 
 def _source(name: str, body: bytes, split: Split) -> p4.Program:
@@ -69,7 +115,7 @@ def _free_of_charge(split: Split) -> list[dict[str, int]]:
 
 async def graph(leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None) -> bytes:
     """Return an `api.Graph` as JSON. It may have an edge for each pair of tables, so a worker encodes it."""
-    body, split = await _latest(leader, situation, deployment)
+    body, split = await _stored(leader, situation, deployment)
     return await leader.workers.run(partial(_encoded_graph, deployment, body, split), tenant)
 
 

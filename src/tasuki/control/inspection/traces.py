@@ -15,7 +15,7 @@ from typing import Any
 from tasuki import api, p4
 from tasuki.control.inspection import answers
 from tasuki.control.inspection.arrays import clock_lag_us, read_pages
-from tasuki.control.inspection.narration import Narrator, Passes, copies_of
+from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
 from tasuki.control.leader import Leader
@@ -27,12 +27,13 @@ from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.split import Split
+from tasuki.trial import Passes, changed_fields, copies_of
 
 MOST_COPIES = 64
 """Of one packet, that are searched for one which the program does not drop."""
 
 
-class _PagedCells(dict[int, int]):
+class PagedCells(dict[int, int]):
     """A register for the interpreter. It holds what that writes, and opens a page only to `get` a cell.
 
     A meter's buckets hold times. They are moved by `lag_us`, from their owner's clock to the trace's.
@@ -40,17 +41,17 @@ class _PagedCells(dict[int, int]):
 
     def __init__(self, pages: list[Page], shape: Shape, lag_us: int = 0) -> None:
         super().__init__()
-        self._pages = pages
+        self.pages = pages
         self._shape = shape
-        self._lag_us = lag_us
+        self.lag_us = lag_us
 
     def get(self, index: int, default: Any = None, /) -> Any:
         if index in self:
             return self[index]
-        for page in self._pages:
+        for page in self.pages:
             if page.start <= index < page.stop:
                 cell = page.nonzero(self._shape).get(index)
-                return default if cell is None else p4.later_by(cell, self._lag_us)
+                return default if cell is None else p4.later_by(cell, self.lag_us)
         return default
 
 
@@ -64,11 +65,15 @@ class Snapshot:
     generation: Generation
     split: Split
     entries: View
-    registers: dict[str, dict[int, int]]
+    registers: dict[str, PagedCells]
     down: frozenset[str]
     tenant_mtu_bytes: int
     now_us: int = 0
     """By the clock that this machine's switches use, so that a meter's bucket has refilled as theirs has."""
+
+    def new_state(self) -> p4.State:
+        """Return the registers for one packet to change."""
+        return p4.State(dict(copy.deepcopy(self.registers)))
 
 
 async def trace(
@@ -110,17 +115,25 @@ async def snapshot_of(leader: Leader, deployment: Deployment, *, port: int | Non
 
 
 async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deployment) -> Snapshot:
-    current, release = serving(situation, deployment)
-    with leader.blobs.reading(situation.state):
-        split = await split_of(leader, release)
-        document = await document_of(leader, situation.state, deployment, release.version)
-    registers: dict[str, dict[int, int]] = {}
+    snapshot = await snapshot_without_registers(leader, situation, deployment)
+    _, release = serving(situation, deployment)
+    registers: dict[str, PagedCells] = {}
     for segment in release.chain.segments:
         for register in segment.registers:
             pages = await read_pages(leader, deployment, register)
             holds_times = pages and register.name.startswith(p4.BUCKETS_PREFIX)
             lag_us = await clock_lag_us(leader, deployment, register) if holds_times else 0
-            registers[register.name] = _PagedCells(pages, register.shape, lag_us)
+            registers[register.name] = PagedCells(pages, register.shape, lag_us)
+    return replace(snapshot, registers=registers, now_us=time.monotonic_ns() // 1000)
+
+
+async def snapshot_without_registers(
+    leader: Leader, situation: Situation, deployment: Deployment
+) -> Snapshot:
+    current, release = serving(situation, deployment)
+    with leader.blobs.reading(situation.state):
+        split = await split_of(leader, release)
+        document = await document_of(leader, situation.state, deployment, release.version)
     return Snapshot(
         deployment.name,
         release.version,
@@ -128,10 +141,9 @@ async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deplo
         current,
         split,
         (await leader.entries.read(deployment.name, View.copy, of=release)).found,
-        registers,
+        {},
         frozenset(situation.observed.down),
         release.chain.tenant_mtu_bytes(situation.fabric.mtu_bytes),
-        time.monotonic_ns() // 1000,
     )
 
 
@@ -146,14 +158,18 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
     switches = walker.switches_by_pass(route)
     if not switches:
         return route
-    source = _interpreter(narrator.program, snapshot, p4.State(copy.deepcopy(snapshot.registers)))
+    source = _interpreter(narrator.program, snapshot, snapshot.new_state())
     made = copies_of(source, port, frame, most_passes(snapshot.generation), snapshot.now_us)
     copies = list(islice(made, MOST_COPIES))
-    return _narrated(route, narrator, copies, switches)
+    return narrated(route, narrator, copies, switches, source.parsed_headers(port, frame))
 
 
-def _narrated(
-    route: api.Trace, narrator: Narrator, copies: list[Passes], switches: list[dict[str, str]]
+def narrated(
+    route: api.Trace,
+    narrator: Narrator,
+    copies: list[Passes],
+    switches: list[dict[str, str]],
+    arrived_with: dict[str, dict[str, int]],
 ) -> api.Trace:
     """Add the steps of the copy that took this route, and why the first is dropped if that is another."""
     kept = [each for each in copies if not each[-1].dropped]
@@ -170,7 +186,13 @@ def _narrated(
         steps.append(api.TraceStep(kind="replication", text=text))
     is_dropped = route.drop == "program" and passes[-1].dropped
     dropped_by = narrator.why_dropped(passes[-1]) if is_dropped else None
-    return route.model_copy(update={"steps": tuple(steps), "dropped_by": dropped_by})
+    before = {
+        f"{header}.{name}": value for header, own in arrived_with.items() for name, value in own.items()
+    }
+    changed = {} if route.drop else changed_fields(narrator.program, before, passes[-1])
+    return route.model_copy(
+        update={"steps": tuple(steps), "dropped_by": dropped_by, "changed_fields": changed}
+    )
 
 
 class _Walker:
@@ -178,7 +200,7 @@ class _Walker:
 
     def __init__(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
-        state = p4.State(copy.deepcopy(snapshot.registers))
+        state = snapshot.new_state()
         programs = (p4.load_segment(segment.program) for segment in snapshot.split.segments)
         self._segments = [_interpreter(program, snapshot, state) for program in programs]
 

@@ -73,6 +73,8 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.RecableOrder(cabling, added):
             device.recable(cabling, added)
             return b""
+        case externs.PacketCountsQuery(deployment):
+            return msgspec.json.encode(device.node.counts_of(deployment))
         case externs.SampleOrder(deployment, goes_on):
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
         case externs.QueueOrder():

@@ -20,9 +20,10 @@ from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
+from tasuki.emulator.engine.sandbox import Sandbox, cells_of
 from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
-from tasuki.forwarding.pages import Shape, presets_of
+from tasuki.forwarding.pages import RegisterCopy, Shape, presets_of
 from tasuki.p4 import (
     BUCKETS_PREFIX,
     DROP_PORT,
@@ -172,6 +173,7 @@ class RunningSegment:
         registers: Mapping[str, Cells] | None = None,
         epoch: int = 0,
         signed: Container[str] = (),
+        seed: int | None = None,
     ) -> Runner:
         """Register arrays that are not named use cells of the segment's own. Some are `signed` in the source.
 
@@ -188,7 +190,7 @@ class RunningSegment:
         workspace.seek(FIRST_CONSTANT * LANES * WORD_BYTES)
         workspace.write(compiled.constants)
         regions = tuple(self._buffer(region, replica, cells, epoch) for region in compiled.regions)
-        seed = random.getrandbits(WORD_BITS)
+        seed = random.getrandbits(WORD_BITS) if seed is None else seed
         machine = Machine(
             compiled.code,
             compiled.zones,
@@ -282,3 +284,8 @@ class Segment(RunningSegment):
 
     def load_bank(self, entries: Entries) -> Bank:
         return self.add_bank(self._compiler.bank_image(entries))
+
+    def sandbox(self, bank: Bank, registers: Mapping[str, RegisterCopy]) -> Sandbox:
+        """Every sandbox draws the same random numbers, so that two versions can be compared."""
+        cells = {name: cells_of(name, copy) for name, copy in registers.items()}
+        return Sandbox(self.bind(bank, cells, seed=1).machine, cells)

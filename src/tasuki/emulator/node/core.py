@@ -371,6 +371,12 @@ class Node:
             self._has_announced_traffic = False
             return self._read_counts()
 
+    def counts_of(self, deployment: str) -> dict[str, int]:
+        """Returns counts outside a report. Reading them hides that they moved, so a report must follow."""
+        with self.exclusive():
+            self._on_traffic()
+            return self._read_counts().get(deployment, {})
+
     def count_drops(self) -> int:
         """Returns how many packets it has dropped in all, or has found no port for.
 

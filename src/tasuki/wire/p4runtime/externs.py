@@ -216,6 +216,12 @@ class PacketOutOrder(_Query, frozen=True):
     made_for: Origin | None = None
 
 
+class PacketCountsQuery(_Query, frozen=True):
+    """Asks for one deployment's part of the `counts` that the node would report now."""
+
+    deployment: str
+
+
 class SampleOrder(_Query, frozen=True):
     """Takes what a deployment's segments have been seen to do, as a list of `SegmentRun`."""
 
@@ -255,7 +261,7 @@ Order = (
 )
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
-Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | Order
+Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | PacketCountsQuery | Order
 
 Counters = Mapping[str, Mapping[int, tuple[int, int]]]
 """The nonzero (packets, bytes) cells of a segment, by array and index."""

@@ -7,15 +7,33 @@ from fastapi.responses import StreamingResponse
 
 from tasuki import api
 from tasuki.control import inspection
-from tasuki.control.http.access import Context, GuardedRoute
+from tasuki.control.http.access import Context, GuardedRoute, RequestContext
+from tasuki.errors import NotFoundError
+from tasuki.rollout import Deployment, Release
 
 router = APIRouter(prefix="/v1/deployments/{name}", tags=["programs"], route_class=GuardedRoute)
 
 
 @router.get("/explanation")
-async def explain(name: str, context: Context) -> api.Explanation:
-    """The latest version's segments and their hosts, what crosses each cut, and what would save bytes."""
-    return await inspection.explain(context.leader, context.situation, context.find(name), context.tenant)
+async def explain(
+    name: str,
+    context: Context,
+    version: Annotated[int | None, Query(description="By default the latest.")] = None,
+) -> api.Explanation:
+    """A version's segments and their hosts, what crosses each cut, and what would save bytes."""
+    deployment = context.find(name)
+    release = _release_of(context, deployment, deployment.version if version is None else version)
+    return await inspection.explain(context.leader, context.situation, deployment, release, context.tenant)
+
+
+def _release_of(context: RequestContext, deployment: Deployment, version: int) -> Release:
+    releases = {release.version: release for release in context.state.releases_of(deployment)}
+    if version not in releases:
+        raise NotFoundError(
+            f"Version {version} of {deployment.name} neither serves nor waits to. "
+            f"These do: {', '.join(map(str, releases))}."
+        )
+    return releases[version]
 
 
 @router.get("/graph", response_model=api.Graph)
@@ -44,9 +62,22 @@ async def read_registers(
 
 
 @router.post("/trace", response_model=api.Trace)
-async def trace_packet(name: str, packet: api.TraceRequest, context: Context) -> Response:
+async def trace_packet(
+    name: str,
+    packet: api.TraceRequest,
+    context: Context,
+    version: Annotated[
+        int | None, Query(description="One that waits, instead of the one that serves.")
+    ] = None,
+) -> Response:
     """One packet's way over the routes, entries and registers of this moment. Nothing is sent."""
-    encoded = await inspection.trace(context.leader, context.find(name), packet, context.tenant)
+    leader, deployment = context.leader, context.find(name)
+    serving = context.state.release(deployment.serving)
+    if version is None or (serving and serving.version == version):
+        encoded = await inspection.trace(leader, deployment, packet, context.tenant)
+    else:
+        release = _release_of(context, deployment, version)
+        encoded = await inspection.trace_waiting(leader, deployment, release, packet, context.tenant)
     return Response(encoded, media_type="application/json")
 
 
@@ -61,3 +92,9 @@ async def sample_drops(name: str, wanted: api.DropSampleRequest, context: Contex
     """Watch the live traffic for a while, and show packets that the program dropped, and why."""
     encoded = await inspection.sample_drops(context.leader, context.find(name), wanted, context.tenant)
     return Response(encoded, media_type="application/json")
+
+
+@router.get("/verdicts")
+async def read_verdicts(name: str, context: Context) -> api.Verdicts:
+    """How many packets have entered and how many the program has dropped, read from the nodes now."""
+    return await inspection.read_verdicts(context.leader, context.find(name))

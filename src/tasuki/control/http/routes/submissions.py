@@ -1,22 +1,25 @@
 """New versions, and dry runs of them."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections import Counter
+from collections.abc import Callable, Coroutine
 from dataclasses import replace
-from typing import Annotated
+from functools import partial
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from fastapi import APIRouter, Header, Path, Query, Request, Response
 
-from tasuki import api
-from tasuki.control import views
+from tasuki import api, frames
+from tasuki.control import inspection, views
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.leader import Document
 from tasuki.control.request import check_deliveries
-from tasuki.control.submitting import dry_run, submit
+from tasuki.control.submitting import Submitted, dry_run, own_deployment, submit
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
@@ -27,6 +30,7 @@ plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=S
 LONGEST_KEY = 255
 LONGEST_MESSAGE = 500
 
+Found = TypeVar("Found")
 Name = Annotated[str, Path(json_schema_extra={"pattern": api.NAME_PATTERN})]
 IdempotencyKey = Annotated[
     str | None,
@@ -93,9 +97,21 @@ async def restore_version(
 
 
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)
-async def plan_deployment(name: Name, request: Request, context: Context) -> api.Plan:
+async def plan_deployment(
+    name: Name,
+    request: Request,
+    context: Context,
+    replay: Annotated[bool, Query(description="Also run both versions on a sample of its packets.")] = False,
+    replay_packets: Annotated[
+        int, Query(ge=1, le=api.MOST_REPLAYED_PACKETS, description="The sample ends with so many packets.")
+    ] = api.MOST_REPLAYED_PACKETS,
+    replay_s: Annotated[
+        float, Query(gt=0, le=api.LONGEST_SAMPLING_S, description="Or it ends after so many seconds.")
+    ] = api.USUAL_SAMPLING_S,
+) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
-    return await _plan(context, name, await request.body(), [])
+    sampling = inspection.Sampling(replay_packets, replay_s) if replay else None
+    return await _plan(context, name, await request.body(), [], sampling)
 
 
 class _Several(msgspec.Struct, forbid_unknown_fields=True):
@@ -128,23 +144,106 @@ async def plan_deployments(request: Request, context: Context) -> list[api.Plan]
     return plans
 
 
-async def _plan(context: RequestContext, name: str, body: bytes, earlier: list[Proposal]) -> api.Plan:
+async def _plan(
+    context: RequestContext,
+    name: str,
+    body: bytes,
+    earlier: list[Proposal],
+    sampling: inspection.Sampling | None = None,
+) -> api.Plan:
     """Plan a version as if the `earlier` ones were live, and add it to those if it fits."""
+    leader, situation, tenant = context.leader, context.situation, context.tenant
     wanted, document = await _read(context, name, body, is_sent=True)
-    tried = await dry_run(context.leader, replace(wanted, after=tuple(earlier)), document)
+    wanted, known = replace(wanted, after=tuple(earlier)), context.state.named(wanted.name)
+    if sampling and known and known.serving is not None and tenant in (None, known.tenant):
+        replaying = partial(inspection.replay, leader, known, sampling, tenant)
+        tried, replayed = await _dry_run_beside(replaying, context, wanted, document)
+    else:
+        tried, replayed = await dry_run(leader, wanted, document), None
     if isinstance(tried.outcome, Proposal):
         earlier.append(tried.outcome)
-    plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
-    return plan.model_copy(update={"discarded": tried.discarded})
+    plan = await asyncio.to_thread(views.plan, situation, wanted.name, tried.outcome, tenant)
+    more: dict[str, object] = {"discarded": tried.discarded}
+    if replayed and plan.after:
+        too_big = sum(len(each.frame) > plan.after.tenant_mtu_bytes for each in replayed[1].packets)
+        more["replay"] = replayed[0].model_copy(update={"too_big": too_big})
+    if known and plan.before and plan.after and plan.after.metadata_bytes > plan.before.metadata_bytes:
+        with contextlib.suppress(NotFoundError):  # Another edit has replaced the version meanwhile.
+            more["grown_values"] = await inspection.grown_values(
+                leader, situation, known, tried.outcome, document.body, tenant
+            )
+    return plan.model_copy(update=more)
+
+
+async def _dry_run_beside(
+    work: Callable[[Document], Coroutine[Any, Any, Found]],
+    context: RequestContext,
+    wanted: Submission,
+    document: Document,
+) -> tuple[Submitted, Found | None]:
+    """Do some work on a document that has passed its tests, while it is split. A refusal ends the work."""
+    begun: list[asyncio.Task[Found]] = []
+
+    async def begin(with_entries: Document) -> object:
+        refusal = await document.trial(with_entries) if document.trial else None
+        if refusal is None:
+            begun.append(asyncio.create_task(work(with_entries)))
+        return refusal
+
+    try:
+        tried = await dry_run(context.leader, wanted, replace(document, trial=begin))
+        return tried, None if isinstance(tried.outcome, Refusal) else await begun[0]
+    finally:
+        for task in begun:
+            task.cancel()
+        await asyncio.gather(*begun, return_exceptions=True)
+
+
+@router.post("/{name}/plan/explanation", openapi_extra=DEPLOYMENT_BODY)
+async def explain_document(name: Name, request: Request, context: Context) -> api.Explanation:
+    """How this would be cut, if it were submitted now. Its tests are not run, and nothing changes."""
+    wanted, document = await _read(context, name, await request.body(), is_sent=True)
+    proposal = await _unless_refused(context, wanted, replace(document, trial=None))
+    known = context.state.named(wanted.name)
+    number = known.version + 1 if known else 1
+    return await inspection.explain_proposal(
+        context.leader, context.situation, proposal, document.body, number, context.tenant
+    )
+
+
+@router.post("/{name}/plan/trace", openapi_extra=DEPLOYMENT_BODY, response_model=api.Trace)
+async def trace_document(
+    name: Name,
+    request: Request,
+    context: Context,
+    port: Annotated[int, Query(ge=0, le=510, description="Where the packet enters.")],
+    frame: Annotated[str, Query(description="An Ethernet frame, in hex.")],
+) -> Response:
+    """One packet's way through this, with the entries and registers it would start from. Nothing changes."""
+    packet = api.TraceRequest(port=port, frame=frames.from_hex(frame).hex())
+    wanted, document = await _read(context, name, await request.body(), is_sent=True)
+    known = own_deployment(context.leader, wanted)
+
+    async def stop_before_splitting(with_entries: Document) -> Document:
+        return with_entries
+
+    document = await _unless_refused(context, wanted, replace(document, trial=stop_before_splitting))
+    encoded = await inspection.trace_document(context.leader, known, document, packet, context.tenant)
+    return Response(encoded, media_type="application/json")
 
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
     """Raise what submitting this would raise, and change nothing."""
-    wanted, document = await _read(context, name, body, is_sent=False)
+    await _unless_refused(context, *await _read(context, name, body, is_sent=False))
+
+
+async def _unless_refused(context: RequestContext, wanted: Submission, document: Document) -> Any:
+    """Return the outcome of a dry run. A refusal is raised."""
     outcome = (await dry_run(context.leader, wanted, document)).outcome
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         raise api.RefusedError(f"{wanted.name} would be refused. {reasons[0].message}", reasons)
+    return outcome
 
 
 async def _read(
@@ -152,7 +251,8 @@ async def _read(
 ) -> tuple[Submission, Document]:
     """Parse a document, and check the addresses in it. All other checks are the reconciler's.
 
-    One that `is_sent` comes from the caller. Any other was made from a stored version.
+    One that `is_sent` comes from the caller, and must pass its tests. Any other was made from a stored
+    version: an undo or a controller's write is never held up by a test that later writes have outdated.
     """
     read = context.leader.read_sent if is_sent else context.leader.read
     name, caller = context.full_name(name), context.caller
@@ -168,6 +268,10 @@ async def _read(
     if caller.rights and caller.rights.receivers is not None:
         receivers = caller.rights.receivers
     check_deliveries(service, receivers, context.directory)
+    if is_sent and (tests := document.request.tests):
+        document = replace(
+            document, trial=partial(inspection.run_tests, context.leader, tests, caller.tenant)
+        )
     fresh_id = f"{name}@{secrets.token_hex(4)}"
     wanted = Submission(name, service, document.request.digest, caller, fresh_id, arrived_s=context.arrived_s)
     return wanted, document

@@ -1,0 +1,169 @@
+"""A version that does not serve, beside the one that does: its tests, its trace and its replay.
+
+All of this runs in a worker, on the unsplit source. `trials` gathers what it needs in the leader.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import islice
+
+import msgspec
+
+from tasuki import api, p4, trial
+from tasuki.control.builds import TargetCompiler, load_version
+from tasuki.control.inspection.narration import Narrator
+from tasuki.control.inspection.sources import sessions_left_out
+from tasuki.control.inspection.traces import MOST_COPIES, PagedCells, Snapshot, narrated
+from tasuki.control.request import Request, read_request
+from tasuki.entries import View
+from tasuki.errors import ConflictError, InputError, UnsupportedError
+from tasuki.fabric import Refusal
+from tasuki.forwarding import Shape
+from tasuki.forwarding.pages import RegisterCopy, presets_of
+from tasuki.inputs import read_tests
+from tasuki.json_text import parse_json
+
+_NEW = "the new version"
+
+
+@dataclass(frozen=True, slots=True)
+class Candidate:
+    """A document that has not been acknowledged, and the rows that it starts from if it keeps any."""
+
+    request: Request
+    merged_rows: View | None
+    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None
+
+    def load(self) -> trial.Unsplit:
+        if self.merged_rows:
+            return _load_with_rows(self.request, _NEW, self.merged_rows, with_presets=True)
+        program, entries = load_version(self.request, None, self.meter_rates)
+        return trial.Unsplit(_NEW, self.request.program, program, entries, self.request.service)
+
+
+def failed_tests(candidate: Candidate, tests: bytes) -> list[trial.Failure]:
+    """A program that Tasuki does not support fails no test here, since compiling it gets it refused."""
+    read = read_tests(parse_json(tests, "`tests`"))
+    try:
+        version = candidate.load()
+    except UnsupportedError:
+        return []
+    return trial.failed_tests(version, read)
+
+
+def refusal_for(failures: Sequence[trial.Failure], candidate: Candidate, live: Snapshot | None) -> Refusal:
+    """The live version runs the tests as the candidate did: from its presets, and not from its registers."""
+    compared = _load_live(live, with_presets=True) if live and live.document else None
+    return trial.refusal_for(failures, candidate.load(), compared)
+
+
+def replay(
+    candidate: Candidate, live: Snapshot, sample: trial.Sample, compiler: TargetCompiler
+) -> api.Replay:
+    sides = []
+    for version in (_load_live(live), candidate.load()):
+        target = compiler(version.program)
+        bank = target.load_bank(replace(version.entries, presets={}))
+        sides.append(trial.Side(version, partial(target.sandbox, bank, _registers_for(version, live))))
+    return trial.replay(sample, sides[0], sides[1], live.version)
+
+
+def trace_candidate(
+    candidate: Candidate, number: int, live: Snapshot | None, port: int, frame: bytes
+) -> api.Trace:
+    return _trace(candidate.request, candidate.load(), number, live, port, frame)
+
+
+def trace_waiting(
+    name: str, document: bytes, entries: View, number: int, live: Snapshot | None, port: int, frame: bytes
+) -> api.Trace:
+    """Trace a version that is acknowledged, and does not serve yet."""
+    request = read_request(name, document)
+    return _trace(
+        request,
+        _load_with_rows(request, f"version {number}", entries, with_presets=True),
+        number,
+        live,
+        port,
+        frame,
+    )
+
+
+def _trace(
+    request: Request, version: trial.Unsplit, number: int, live: Snapshot | None, port: int, frame: bytes
+) -> api.Trace:
+    """The version has no routes, so its trace has steps and no hops."""
+    if port not in version.ports:
+        ports = ", ".join(map(str, sorted(version.ports)))
+        raise InputError(f"Version {number} of {request.name} has no port {port}, only {ports}.")
+    narrator, state = Narrator(request.program, request.entries, without=()), p4.State()
+    for name, copy in _registers_for(version, live).items():
+        present = live.registers.get(name) if live else None
+        cells = state.registers[name] = PagedCells(
+            copy.pages, copy.shape, 0 if present is None else present.lag_us
+        )
+        cells.update((index, int.from_bytes(value, "little")) for index, value in copy.presets.items())
+    source = p4.Interpreter(narrator.program, version.entries, state=state)
+    made = trial.copies_of(source, port, frame, version.max_passes, live.now_us if live else 0)
+    copies = list(islice(made, MOST_COPIES))
+    ending = api.Trace(version=number, generation=0, hops=(), serves=False)
+    if delivered := version.delivered(copies):
+        ending = ending.model_copy(update={"out_port": delivered[0].port, "frame": delivered[0].frame.hex()})
+    else:
+        ending = ending.model_copy(update={"drop": _drop_reason(copies)})
+    return narrated(ending, narrator, copies, [], source.parsed_headers(port, frame))
+
+
+def _drop_reason(copies: Sequence[trial.Passes]) -> str:
+    sent = next((passes[-1] for passes in copies if not passes[-1].dropped), None)
+    if sent is None:
+        return "program"
+    if sent.port == p4.PASS_PORT:
+        return "too_many_passes" if sent.frame else "clone_lost"
+    return "no_such_port"
+
+
+def _load_live(live: Snapshot, *, with_presets: bool = False) -> trial.Unsplit:
+    if live.document is None:
+        raise ConflictError(
+            f"{live.name} no longer keeps the source of version {live.version}, which serves."
+        )
+    request, left_out = read_request(live.name, live.document), tuple(sessions_left_out(live.split))
+    return _load_with_rows(
+        request, f"version {live.version}", live.entries, without=left_out, with_presets=with_presets
+    )
+
+
+def _load_with_rows(
+    request: Request, label: str, view: View, *, with_presets: bool, without: tuple[str, ...] = ()
+) -> trial.Unsplit:
+    program = request.load_program(without=without)
+    entries = view.entries(program.tables())
+    if with_presets:
+        entries = replace(entries, presets=_presets_in(request, program))
+    return trial.Unsplit(label, request.program, program, entries, request.service)
+
+
+def _presets_in(request: Request, program: p4.Program) -> Mapping[str, Mapping[int, int]]:
+    """Read a document's presets without its rows, of which there may be millions."""
+    keys = msgspec.json.decode(request.entries, type=dict[str, msgspec.Raw])
+    presets = {key: raw for key, raw in keys.items() if key == "register_entries"}
+    return p4.load_entries(msgspec.json.encode(presets), program).presets
+
+
+def _registers_for(version: trial.Unsplit, live: Snapshot | None) -> dict[str, RegisterCopy]:
+    """Give each of a version's registers as it would be if that version took over now."""
+    copies = {}
+    for array in version.program.arrays.values():
+        if array.kind == "register":
+            present = live.registers.get(array.name) if live else None
+            pages = [] if present is None else present.pages
+            # Tasuki's own registers hold records, which cannot be cast to another width.
+            kept = [
+                each for each in pages if not p4.is_added(array.name) or each.shape.width_bits == array.bits
+            ]
+            given = version.entries.presets.get(array.name)
+            presets = None if given is None else presets_of(given)
+            copies[array.name] = RegisterCopy.taken_up(kept, Shape(array.bits, array.size), presets)
+    return copies

@@ -1,0 +1,173 @@
+"""Tries a version before it meets traffic. The leader only gathers here, and `candidates` does the work."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Mapping
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+
+from tasuki import api, trial
+from tasuki.control.inspection import answers, candidates
+from tasuki.control.inspection.candidates import Candidate
+from tasuki.control.inspection.drops import sample_at, sampling_turn
+from tasuki.control.inspection.sources import document_of
+from tasuki.control.inspection.traces import Snapshot, serving, snapshot_of, snapshot_without_registers
+from tasuki.control.leader import Document, Leader
+from tasuki.entries import View
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.forwarding.sampling import SegmentRun
+from tasuki.rollout import Deployment, Release
+
+LARGEST_SAMPLE_BYTES = 16 << 20
+_SAMPLING_ROUND_S = 0.1
+"""A switch keeps a megabyte of samples, so it is asked for them this often."""
+_COUNTS_WITHIN_S = 1.0
+
+
+class Sampling(NamedTuple):
+    """A sample ends at the first of these limits that it reaches."""
+
+    most_packets: int
+    longest_s: float
+
+
+async def _candidate(leader: Leader, document: Document) -> Candidate:
+    """Merged rows share items with the present entries, so they are copied while no write is half made."""
+    merged, name = document.merged_rows, document.request.name
+    rows = (await leader.entries.read(name, lambda _: merged.copy())).found if merged else None
+    return Candidate(document.request, rows, document.meter_rates)
+
+
+async def run_tests(leader: Leader, tests: bytes, tenant: str | None, document: Document) -> Refusal | None:
+    """Refuse a document that fails one of its tests, with the entries that it would start from."""
+    candidate = await _candidate(leader, document)
+    failures = await leader.workers.run(partial(candidates.failed_tests, candidate, tests), tenant)
+    if not failures:
+        return None
+    known, live = leader.state.named(document.request.name), None
+    if known and tenant in (None, known.tenant):
+        # If no version serves, or its entries cannot be read, the refusal only says less.
+        with contextlib.suppress(ConflictError, NotFoundError, UnavailableError):
+            live = await snapshot_without_registers(leader, leader.situation(), known)
+    return await leader.workers.run(partial(candidates.refusal_for, failures, candidate, live), tenant)
+
+
+async def replay(
+    leader: Leader, deployment: Deployment, sampling: Sampling, tenant: str | None, document: Document
+) -> tuple[api.Replay, trial.Sample]:
+    """Run the serving version and a document on the next packets that enter."""
+    live = await snapshot_of(leader, deployment)
+    async with sampling_turn(deployment):
+        began_s = time.monotonic()
+        packets = await _sample(
+            leader, deployment, tenant, sampling.most_packets, began_s + sampling.longest_s
+        )
+    sample = trial.Sample(packets, live.now_us, time.monotonic() - began_s)
+    replaying = partial(
+        candidates.replay, await _candidate(leader, document), live, sample, leader.target_compiler
+    )
+    encoded = await leader.workers.run(partial(answers.encoded, replaying), tenant)
+    return api.Replay.model_validate_json(encoded), sample
+
+
+async def _sample(
+    leader: Leader, deployment: Deployment, tenant: str | None, most: int, deadline_s: float
+) -> list[trial.SampledPacket]:
+    """Ask the hosts of the first segment, which a flip or a drain may change from one round to the next."""
+    packets: list[trial.SampledPacket] = []
+    asked, room_bytes = set[str](), LARGEST_SAMPLE_BYTES
+    try:
+        while True:
+            situation = leader.situation()
+            hosts = {copy.switch for copy in serving(situation, deployment)[1].placement.copies[0]}
+            sampling, asked = asked, asked | hosts
+            gathered = await sample_at(leader, filter(situation.up, asked), deployment, goes_on=True)
+            fresh = {switch: gathered[switch] for switch in sampling & gathered.keys()}
+            if any(runs != b"[]" for runs in fresh.values()):
+                more = await leader.workers.run(
+                    partial(_entered, fresh, most - len(packets), room_bytes), tenant
+                )
+                packets += more
+                room_bytes -= sum(len(packet.frame) for packet in more)
+            left_s = deadline_s - time.monotonic()
+            if len(packets) >= most or room_bytes <= 0 or (sampling and left_s <= 0):
+                return packets
+            await asyncio.sleep(min(_SAMPLING_ROUND_S, max(left_s, 0)))
+    finally:
+        await sample_at(leader, filter(leader.situation().up, asked), deployment, goes_on=False)
+
+
+def _entered(encoded: Mapping[str, bytes], most: int, room_bytes: int) -> list[trial.SampledPacket]:
+    """Interleave the packets that the switches saw enter, so that a cut keeps each switch's share."""
+    placed = []
+    for runs in encoded.values():
+        decoded = msgspec.json.decode(runs, type=list[SegmentRun])
+        own = [trial.SampledPacket(run.port, run.frame) for run in decoded if run.frame]
+        placed += [(number / len(own), packet) for number, packet in enumerate(own)]
+    packets = []
+    for _, packet in sorted(placed)[:most]:
+        if room_bytes > 0:
+            packets.append(packet)
+            room_bytes -= len(packet.frame)
+    return packets
+
+
+async def trace_document(
+    leader: Leader, known: Deployment | None, document: Document, packet: api.TraceRequest, tenant: str | None
+) -> bytes:
+    """Trace a document that has not been submitted, and return an `api.Trace` as JSON."""
+    candidate = await _candidate(leader, document)
+    live, number = (await _live(leader, known), known.version + 1) if known else (None, 1)
+    tracing = partial(candidates.trace_candidate, candidate, number, live, packet.port, packet.frame_bytes())
+    return await leader.workers.run(partial(answers.encoded, tracing), tenant)
+
+
+async def trace_waiting(
+    leader: Leader, deployment: Deployment, release: Release, packet: api.TraceRequest, tenant: str | None
+) -> bytes:
+    """Trace a version that is acknowledged and does not serve yet, and return an `api.Trace` as JSON."""
+    name, number = deployment.name, release.version
+    if (document := await document_of(leader, leader.state, deployment, number)) is None:
+        raise NotFoundError(f"{name} no longer keeps version {number}.")
+    entries = (await leader.entries.read(name, View.copy, of=release)).found
+    live = await _live(leader, deployment)
+    tracing = partial(
+        candidates.trace_waiting, name, document, entries, number, live, packet.port, packet.frame_bytes()
+    )
+    return await leader.workers.run(partial(answers.encoded, tracing), tenant)
+
+
+async def _live(leader: Leader, deployment: Deployment) -> Snapshot | None:
+    """Return None if no version serves."""
+    with contextlib.suppress(ConflictError):
+        return await snapshot_of(leader, deployment)
+    return None
+
+
+async def read_verdicts(leader: Leader, deployment: Deployment) -> api.Verdicts:
+    """Ask the endpoints and the hosts for their counts, all at once. Their reports are seconds apart."""
+    situation, counts = leader.situation(), {}
+    generation, release = serving(situation, deployment)
+    nodes = {*release.switches, *(port.endpoint for port in release.chain.service.ports)}
+    in_reach = sorted(filter(situation.up, nodes))
+    now = situation.state.deployments.get(deployment.id, deployment)
+    is_live = release.version in (now.live_version, now.reachable_version)
+
+    async def ask(node: str) -> None:
+        with contextlib.suppress(NotFoundError, UnavailableError, TimeoutError):
+            async with asyncio.timeout(_COUNTS_WITHIN_S):
+                counts[node] = await leader.fleet.packet_counts(node, deployment.id)
+
+    await asyncio.gather(*map(ask, in_reach))
+    is_steady = is_live and serving(leader.situation(), deployment)[0].number == generation.number
+    return api.Verdicts(
+        version=release.version if is_steady and len(counts) == len(in_reach) else None,
+        generation=generation.number,
+        nodes=tuple(in_reach),
+        packets=sum(each.get(kind, 0) for each in counts.values() for kind in ("entered", "replicated")),
+        dropped=sum(each.get(reason, 0) for each in counts.values() for reason in api.OWN_DROPS),
+    )

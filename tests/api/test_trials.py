@@ -1,0 +1,237 @@
+"""Tests, replays and the guard on a cluster: beside writes, edits, undos, pauses, drains and a new leader."""
+
+import json
+import re
+import signal
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from typer.testing import CliRunner
+
+from tasuki import api, p4
+from tasuki.cli.remote.guarding import GuardedEdit
+from tasuki.cli.remote.session import Session
+from tasuki.cli.root import app
+from tasuki.client import Client
+from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError
+from tests.support.cluster import DEPTH, RACKS, body, entries, running_rig
+from tests.support.programs import samples
+from tests.support.waiting import eventually
+from tests.trial import firewall
+
+MARKED, DROPPED = samples.frame(a=1), samples.frame(b=1)
+FIREWALL = {key: firewall.example()[key] for key in ("program", "entries")}
+BROKEN = firewall.inverted(FIREWALL)
+REQUEST, REPLY = map(firewall.frame_of, (firewall.REQUEST, firewall.REPLY))
+STRANGER = firewall.frame_of(firewall.REQUEST | {"src": "10.9.9.9:1"})
+
+
+def expecting(mark: int) -> list[dict]:
+    return [{"port": 1, "in": MARKED.hex(), "out_port": 2, "fields": {str(samples.OUT): mark}}]
+
+
+def last_row(mark: int) -> list[dict]:
+    return entries(mark)["table_entries"][-1:]
+
+
+@contextmanager
+def sending(rig, vni: int, *frames: bytes):
+    """Send these frames in turn, a few hundred times a second."""
+    host, port = rig.client.endpoint(RACKS[0]).vxlan.split(":")
+    ended = threading.Event()
+
+    def send():
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            while not ended.wait(0.005):
+                for frame in frames:
+                    sender.sendto(b"\x08\0\0\0" + vni.to_bytes(3) + b"\0" + frame, (host, int(port)))
+
+    (thread := threading.Thread(target=send)).start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
+
+
+def tasuki(rig, *arguments):
+    return CliRunner().invoke(app, [*map(str, arguments), "--state", str(rig.cluster.state.path)])
+
+
+# Tests
+
+
+def test_a_first_version_that_fails_its_tests_is_refused(rig):
+    answer = rig.http().put("/v1/deployments/first", content=body(rig.vni(), tests=expecting(8)))
+    assert (answer.status_code, answer.json()["reasons"][0]["code"]) == (409, "test_failed")
+    assert rig.client.deployments() == []
+
+
+@pytest.mark.parametrize("keys", [{"tests": "tests.yaml"}, {"tests": [{"port": 1}]}, {"defines": ["A"]}])
+def test_unsound_tests_and_keys_for_p4c_are_bad_input(rig, keys):
+    with pytest.raises(InputError):
+        rig.client.apply("unsound", body(rig.vni(), **keys))
+
+
+def test_tests_meet_the_written_rows_that_the_version_keeps_and_hold_up_no_undo(rig):
+    client, vni = rig.client, rig.vni()
+    rig.deploy("tested", vni, tests=expecting(7))
+    [reason] = client.plan("tested", body(vni, mark=8, tests=expecting(7))).reasons
+    assert f"It parts from version 1 here: step{DEPTH - 1} hits" in reason.message
+
+    client.write("tested", modify=last_row(9))
+    with pytest.raises(api.RefusedError, match=r"should be 7, but it is 9\. The same happens in version 1"):
+        client.apply("tested", body(vni, size=65, tests=expecting(7)))
+    assert not client.plan("tested", body(vni, keep_entries=False, tests=expecting(7))).reasons
+    client.write("tested", modify=last_row(10))
+    assert rig.deploy("tested", vni, size=65, tests=expecting(10)).version == 2
+
+    assert client.restore("tested", 1).version == 3
+    assert client.entries("tested").table_entries[-1]["action_params"] == {"to": 10}
+
+
+# Files and versions that wait
+
+
+def test_a_file_and_a_paused_version_are_traced_and_explained(rig, tmp_path):
+    client, vni = rig.client, rig.vni()
+    rig.deploy("waits", vni, **FIREWALL)
+    rig.send(vni, REQUEST)
+    eventually(lambda: all(register.cells for register in client.registers("waits")))
+    client.pause("waits")
+    client.apply("waits", body(vni, **BROKEN))
+    reply = api.TraceRequest(port=2, frame=REPLY.hex())
+    assert client.trace("waits", reply, version=1).out_port == 1
+    waiting = client.trace("waits", reply, version=2)
+    assert (waiting.version, waiting.drop, waiting.serves) == (2, "program", False)
+    assert [client.explain("waits", version=each).version for each in (1, None)] == [1, 2]
+    with pytest.raises(NotFoundError, match="neither serves nor waits"):
+        client.trace("waits", reply, version=3)
+
+    (file := tmp_path / "waits.json").write_bytes(body(vni, **FIREWALL, tests="not-written-yet.yaml"))
+    assert (
+        "Version 3 would send it out of port 1"
+        in tasuki(rig, "trace", file, "--port", 2, "--frame", REPLY.hex()).stdout
+    )
+    assert "Version 3 of waits would add" in tasuki(rig, "explain", file).stdout
+    assert client.deployment("waits").version == 2
+
+
+def test_a_plan_names_the_values_that_add_bytes(rig, tmp_path):
+    vni, whole = rig.vni(), samples.program([samples.step("only", p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))])
+    rig.deploy("grows", vni, program=json.loads(p4.dump_program(whole)), entries=None)
+    (file := tmp_path / "grows.json").write_bytes(body(vni))
+    assert re.search(r"newly carried +m\.step\d \(16 bits\), from step\d", tasuki(rig, "plan", file).stdout)
+
+
+# Replays
+
+
+def test_a_replay_meets_the_present_registers_and_changes_none(rig):
+    client, vni = rig.client, rig.vni()
+    ports = [{"port": 1, "endpoint": RACKS[1], "vni": vni + 1}, {"port": 2, "endpoint": RACKS[0], "vni": vni}]
+    rig.deploy("replayed", vni, **FIREWALL, ports=ports)
+    rig.send(vni + 1, REQUEST, endpoint=RACKS[1])
+    eventually(lambda: all(register.cells for register in client.registers("replayed")))
+    registers = client.registers("replayed")
+    with sending(rig, vni, REPLY):
+        same, broken = (
+            client.plan("replayed", body(vni, **each, ports=ports), replay_s=1).replay
+            for each in (FIREWALL, BROKEN)
+        )
+    assert same.packets > same.changed == 0
+    [cause] = broken.causes
+    assert broken.packets == broken.changed == cause.packets
+    assert (cause.source, cause.example.frame) == (firewall.line_of("if (hdr.arp.isValid())"), REPLY.hex())
+    assert (client.registers("replayed"), client.deployment("replayed").version) == (registers, 1)
+
+
+def test_a_tenant_replays_only_its_own_packets_with_its_written_rows(rig):
+    ours, theirs = rig.vni(), rig.vni()
+    token = rig.add_tenant("replayer", ours)
+    rig.deploy("replayer.app", ours)
+    rig.deploy("app", theirs)
+    with Client.from_state(rig.cluster.state.path, token=token) as tenant, sending(rig, theirs, MARKED):
+        assert tenant.plan("app", body(ours, mark=8), replay_s=0.5).replay.packets == 0
+        tenant.write("app", modify=last_row(9))
+        with sending(rig, ours, MARKED, DROPPED):
+            kept, replaced = (
+                tenant.plan("app", body(ours, keep_entries=each), replay_s=1).replay for each in (None, False)
+            )
+    assert kept.packets > kept.changed == 0
+    assert 0 < replaced.changed < replaced.packets
+
+
+# The guard
+
+
+def guard(rig, name: str, watch_s: float = 5) -> GuardedEdit:
+    return GuardedEdit(Session(rig.client, as_json=False), name, 20, watch_s, timeout_s=120)
+
+
+def test_the_guard_undoes_an_edit_that_drops_more_and_keeps_one_that_drops_as_many(rig, tmp_path):
+    vni, file = rig.vni(), tmp_path / "guarded.json"
+    rig.deploy("guarded", vni, **FIREWALL)
+    with sending(rig, vni, REQUEST, STRANGER):
+        file.write_bytes(body(vni, **BROKEN))
+        bad = tasuki(rig, "apply", file, "--undo-if-drops", "20%", "-o", "json")
+        file.write_bytes(body(vni, **firewall.with_web_marked(FIREWALL, 10)))
+        good = tasuki(rig, "apply", file, "--undo-if-drops", 20, "--watch", 2)
+    assert str(bad.exception).endswith("Version 3 undoes the edit, and is live.")
+    assert json.loads(bad.stdout)["guard"]["undone_by_version"] == 3
+    assert rig.client.document("guarded", 3) == rig.client.document("guarded", 1)
+    assert (good.exit_code, rig.client.deployment("guarded").version) == (0, 4)
+
+
+def test_the_guard_never_undoes_a_later_edit_and_watches_no_paused_rollout(rig):
+    client, vni = rig.client, rig.vni()
+    rig.deploy("shared", vni, **FIREWALL)
+    with sending(rig, vni, REQUEST):
+        guarded = guard(rig, "shared")
+        rig.deploy("shared", vni, **BROKEN)
+        client.pause("shared")
+        client.apply("shared", body(vni, **firewall.with_web_marked(BROKEN, 10)))
+        guarded.watch(2)
+        with pytest.raises(TasukiError, match="not undone, since someone has submitted a later one"):
+            guarded.raise_if_failed()
+        with pytest.raises(ConflictError, match="Nothing was sent"):
+            guard(rig, "shared")
+    assert client.deployment("shared").version == 3
+
+
+def test_the_guard_blames_no_version_for_the_drops_of_the_next(rig):
+    vni = rig.vni()
+    rig.deploy("overtaken", vni, **FIREWALL)
+    with sending(rig, vni, REQUEST):
+        guarded = guard(rig, "overtaken")
+        rig.deploy("overtaken", vni, **firewall.with_web_marked(FIREWALL, 10))
+        rig.deploy("overtaken", vni, **BROKEN)
+        guarded.watch(2)
+    with pytest.raises(TasukiError, match="A later version replaced version 2"):
+        guarded.raise_if_failed()
+    assert rig.client.deployment("overtaken").version == 3
+
+
+def test_a_replay_outlasts_a_drain_and_the_guard_a_change_of_leader(tmp_path):
+    with running_rig(tmp_path / "state") as rig, ThreadPoolExecutor() as pool:
+        client, vni = rig.client, rig.vni()
+        rig.deploy("app", vni, **FIREWALL)
+        hops = client.trace("app", api.TraceRequest(port=1, frame=REQUEST.hex())).hops
+        with sending(rig, vni, REQUEST):
+            planning = pool.submit(client.plan, "app", body(vni, **BROKEN), replay_s=2)
+            client.drain(
+                "host", api.MaintenanceRequest(switches=[hop.node for hop in hops if hop.segment == 0])
+            )
+            guarded, replay = guard(rig, "app"), planning.result().replay
+            assert replay.packets == replay.changed > 0
+
+            rig.deploy("app", vni, **BROKEN)
+            rig.cluster.signal(signal.SIGKILL, client.cluster().leader)
+            guarded.watch(2)
+        with pytest.raises(TasukiError, match="Version 3 undoes the edit, and is live"):
+            guarded.raise_if_failed()
+        with pytest.raises(api.RefusedError, match="It parts from version 3"):
+            client.apply("app", body(vni, **BROKEN, tests=[firewall.REQUEST | {"out_port": 2}]))

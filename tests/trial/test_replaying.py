@@ -1,0 +1,88 @@
+"""A replay counts exactly the packets that an edit changes, and finds each cause."""
+
+from functools import partial
+
+from tasuki import trial
+from tasuki.emulator.engine import Cells, Segment
+from tasuki.emulator.engine.sandbox import cells_of
+from tasuki.forwarding.pages import RegisterCopy, Shape
+from tests.trial.firewall import (
+    REPLY,
+    REQUEST,
+    SSH,
+    WEB,
+    example,
+    frame_of,
+    inverted,
+    line_of,
+    unsplit,
+    with_web_marked,
+)
+
+FIREWALL = example()
+
+
+def replay(new: dict, packets: list[dict], old: dict = FIREWALL):
+    def side(keys):
+        version = unsplit(keys)
+        segment = Segment(version.program)
+        arrays = [each for each in version.program.arrays.values() if each.kind == "register"]
+        empty = {each.name: RegisterCopy(Shape(each.bits, each.size), [], {}) for each in arrays}
+        return trial.Side(version, partial(segment.sandbox, segment.load_bank(version.entries), empty))
+
+    sample = trial.Sample([trial.SampledPacket(each["port"], frame_of(each)) for each in packets], 0, 1.0)
+    return trial.replay(sample, side(old), side(new), 1)
+
+
+def flows(packet: dict, count: int) -> list[dict]:
+    return [packet | {"src": f"{packet['src'].split(':')[0]}:{1024 + number}"} for number in range(count)]
+
+
+def test_an_edit_that_changes_no_packet_has_no_cause():
+    found = replay(FIREWALL, [*flows(WEB, 50), SSH, REQUEST, REPLY])
+    assert (found.packets, found.changed, found.causes) == (53, 0, ())
+
+
+def test_two_faults_in_one_edit_are_told_apart():
+    edited = with_web_marked(inverted(FIREWALL, "hdr.tcp.isValid()"), 10)
+    found = replay(edited, [*flows(WEB, 600), *[REQUEST] * 30, *flows(SSH, 370)])
+    assert (found.packets, found.changed) == (1000, 630)
+    assert [(each.packets, each.is_estimate, each.source, each.example.effect) for each in found.causes] == [
+        (600, True, line_of("table marking"), "leaves with another ipv4.dscp"),
+        (30, False, line_of("if (hdr.tcp.isValid())"), "is dropped, and in version 1 it leaves by port 2"),
+    ]
+    assert found.causes[1].example.frame == frame_of(REQUEST).hex()
+
+
+def test_a_packet_meets_what_earlier_ones_of_the_sample_wrote():
+    forgetful = example()
+    for action in forgetful["program"]["actions"]:
+        action["primitives"] = [each for each in action["primitives"] if each["op"] != "register_write"]
+    found = replay(forgetful, [REPLY, REQUEST, REPLY])
+    [cause] = found.causes
+    assert (found.changed, cause.example.effect) == (1, "is dropped, and in version 1 it leaves by port 1")
+    assert "consult" in cause.now
+
+
+def test_a_port_that_is_gone_changes_the_packets_from_it_and_to_it():
+    fewer = FIREWALL | {"ports": FIREWALL["ports"][::2], "demand": []}
+    assert replay(fewer, [WEB, REQUEST, REQUEST | {"dst": "10.1.3.10:53"}]).changed == 2
+
+
+def test_a_clone_that_is_no_longer_made_is_a_change():
+    mirror = example("extras/mirror.json")
+    silent = mirror | {"entries": mirror["entries"] | {"clone_session_entries": []}}
+    found = replay(silent, [{"port": 1, "src": "10.3.1.66:1", "dst": "10.3.2.1:2"}], mirror)
+    assert found.changed == 1
+    assert "in version 1 it leaves by ports" in found.causes[0].example.effect
+
+
+def test_a_version_takes_up_registers_as_a_switch_would():
+    cells = Cells(16, 8)
+    cells.take_up(Shape(16, 8), {1: b"\x05", 2: b"\x06"})
+    cells.preset({1: b"\x01\x01", 2: b"\x09", 7: b"\x07"})
+    pages, shape, presets = [cells.copy_of(range(8)).packed()], Shape(8, 4), {1: b"\x05", 2: b"\x08"}
+    copy = cells_of("r", RegisterCopy.taken_up(pages, shape, presets))
+    cells.take_up(shape, presets)
+    assert copy.nonzero() == cells.nonzero() == {1: 1, 2: 8}
+    assert cells_of("r", RegisterCopy.taken_up(pages, shape, None)).nonzero() == {1: 1, 2: 9}
