@@ -9,13 +9,13 @@
 | 1001122, 1002149, probably 1003987 | It never settles. | **Mended.** An owner restarted while its arbiter was away, and ignored the pings of streams that it had lost. So the arbiter never voted, the standby never closed, and drains hung. Such a node now answers `broken`. |
 | 2007444 | One machine's crash undid writes. | **Mended.** A wave took every switch of the other machines, which left both holders on one. Only a lone holder had held a wave back. |
 | 1002569, 1003419 | `replicated` is too high. | **Mended**, and older than terms. A generation that was forgotten booked a paused copier's copies, which then woke and reported them. |
-| 2006334, 2009624, 2010139, and four more that were not traced | `replicated` is too high. | **Open.** A rack and a copier crashed together, and nobody can tell the one's packets from the other's copies. |
-| 1003409, 2001479, 2008299 | 9 to 18 lost packets are not counted. | **Open**, and traced only this far: in two the operator gave up live switches, and in the third a link was cut beside a copier that the leader could not hear. |
+| 2006334, 2009624, 2010139, and four more that were not traced | `replicated` is too high. | **[Mended](../decisions/settling-late-counts.md).** A rack and a copier crashed together, and the one's packets were taken for the other's copies. |
+| 1003409, 2001479, 2008299 | 9 to 18 lost packets are not counted. | **[Mended](../decisions/settling-late-counts.md).** A copier dropped a closed generation before it had reported that generation's balance. In two the operator gave up live switches, and in the third a link was cut beside a copier that the leader could not hear. |
 | 1002898, probably 2006414 | Flows wait, with no leader. | **Open.** The owner has lost all other switches, but reaches a rack that is its arbiter. It wins the vote, and cannot deliver. |
 | 1000124, 2002339, 2004569, 2004994, 2006314, 2007304, 2007519, 2017184 | Packets have not arrived in time. | Copies were still queued on slow links, and deliveries went on. The first guess was a lost wake-up. |
 | 1001799, 1004726, and six more of that wording | A holder that was given up was not fenced. | The judge's error: it had become a holder again, and its later loss was reported. The first two pass with the judge mended. |
 | 2004223, 2006922, 2007643, 2016074, 2017003 | Writes were undone. | Two or more failures took both holders, and the loss was reported. In three, the register began empty although a former holder still had old cells. |
-| 2010907, 2018541 | The simulator raised an error. | It had no port to send from. |
+| 2010907, 2018541 | The simulator raised an error. | **Mended.** It had no port to send from. |
 | 2011214, 2014244, 2014779, 2017234, 2017524, 2018929 | Packets have not arrived in time. | Not traced. |
 
 Each mended bug has a scenario that is built by hand, and that fails without the fix. That matters: the seed that showed

@@ -1,7 +1,13 @@
 """A switch that makes copies fails, or does not, while the leader can reach none of its neighbours."""
 
+from itertools import pairwise
+
 import pytest
 
+from tasuki.rollout import intent, packet_counts
+from tasuki.rollout.accounts import inside
+from tasuki.rollout.freshness import counts_age_s
+from tasuki.rollout.state import Totals
 from tests.rollout.scenario import small_clos
 from tests.simulator import tenants
 from tests.simulator.copies import CopyingWorld
@@ -55,3 +61,114 @@ def test_the_copies_of_a_silent_copier_count_once_though_another_has_crashed(see
     world.out_of_reach.clear()
     world.settle()
     world.promises.check_accounts(world.leader.state, nodes_failed=True, endpoints_died=False)
+
+
+def totals(world: CopyingWorld, name: str) -> Totals:
+    return world.leader.state.totals.get(name, Totals())
+
+
+def heal(world: CopyingWorld) -> None:
+    world.out_of_reach.clear()
+    world.wiring.cut.clear()
+    world._return()
+    world.settle()
+
+
+def send_bursts(world: CopyingWorld, seconds: float) -> None:
+    for _ in range(round(seconds / world.tick_s)):
+        world.tick(lambda: [world.send_packets() for _ in range(20)])
+
+
+def cut_a_busy_link(world: CopyingWorld, copier: str, neighbour: str) -> None:
+    """The copier makes many copies. Then its link to a neighbour is cut, with a few packets on it."""
+    send_bursts(world, 0.6)
+    world.fail_node(copier, "pause", 0.3)
+    send_bursts(world, 0.1)
+    world.wiring.cut.add(frozenset((copier, neighbour)))
+    run(world, 10, is_idle=True)
+
+
+def busy_neighbour(world: CopyingWorld, name: str, copier: str) -> str:
+    """Returns a node that sends the deployment's packets to its copier."""
+    paths = (route.path for route in world.leader.state.current(name).routing.routes if route.share)
+    return max(sender for path in paths for sender, receiver in pairwise(path) if receiver == copier)
+
+
+def check_that_all_losses_are_counted(world: CopyingWorld, name: str) -> None:
+    world.check_accounts()
+    assert not all(packet.delivered for packet in world.promises.packets)
+    assert not totals(world, name).count_gaps
+
+
+@pytest.mark.parametrize("seed", [0, 2, 3])  # With seed 1 no packet is on the link when it is cut.
+def test_a_copiers_late_report_shows_what_was_lost_on_a_link_with_both_ends_out_of_reach(seed):
+    world, name, copier = world_with_a_copier(seed, copies=2)
+    neighbour = busy_neighbour(world, name, copier)
+    world.out_of_reach |= {copier, neighbour}
+    cut_a_busy_link(world, copier, neighbour)
+    heal(world)
+    check_that_all_losses_are_counted(world, name)
+
+
+def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile():
+    """The copier holds a register, so it must drop its routes on its return, before they can close."""
+    world, name, copier = world_with_a_copier(14, copies=2)
+    assert any(copier in holders for holders in world.leader.state.current(name).routing.holders.values())
+    neighbour = busy_neighbour(world, name, copier)
+    carrying = world.leader.state.current(name).routing.carrying
+    side = carrying - {max(carrying & world.fabric.endpoints.keys())}  # New routes need a rack in reach.
+    world.out_of_reach |= side
+    world.note_failure()
+    world.wiring.cut |= {frozenset((a, b)) for a in side for b in world.fabric.neighbours[a] if b not in side}
+    run(world, 3, is_idle=True)
+    for _ in range(round(world.policy.give_up_a_holder_after_s)):
+        world.now_s += 1
+        run(world, world.tick_s, is_idle=True)
+    switches = tuple(sorted(world.out_of_reach & world.fabric.switches.keys()))
+    for switch in switches:
+        world.give_up(switch)
+    world.change(intent.request_maintenance, "m", switches, "operator", allow_drops=True)
+    run(world, 3, is_idle=True)
+    cut_a_busy_link(world, copier, neighbour)
+    heal(world)
+    check_that_all_losses_are_counted(world, name)
+
+
+@pytest.mark.parametrize("does_crash", [False, True], ids=["it returns", "it crashes"])
+def test_counts_are_old_while_a_copier_owes_those_of_routes_that_are_forgotten(does_crash):
+    world, name, copier = world_with_a_copier(0, copies=2)
+    old = world.leader.state.current(name).number
+    world.out_of_reach.add(copier)
+    send_bursts(world, 0.8)
+    run(world, 12)
+    assert old not in world.leader.state.generations
+    assert counts_age_s(world.leader.situation(world.now_s).counted, name, world.now_s) > 12
+    if does_crash:
+        world.fail_node(copier, "kill", 1)
+    heal(world)
+    world.check_accounts()
+    assert totals(world, name).count_gaps == does_crash
+    assert counts_age_s(world.leader.situation(world.now_s).counted, name, world.now_s) < 5
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("victims", ["a rack", "a copier", "a rack and a copier"])
+def test_a_crash_leaves_one_gap_and_counts_that_add_up_with_none_too_high(seed, victims):
+    world, name, copier = world_with_a_copier(seed)
+    state = world.leader.state
+    source, sink = state.target(state.deployments[name]).chain.service.ports[:2]
+    crashing = [node for kind, node in (("rack", source.endpoint), ("copier", copier)) if kind in victims]
+    world.out_of_reach.update(crashing)
+    for _ in range(100):
+        world.wiring.processes[source.endpoint].datagrams.append(
+            world.promises.datagram(name, source, sink.port)
+        )
+    run(world, 3, is_idle=True)
+    for node in crashing:
+        world.fail_node(node, "kill", 1)
+    heal(world)
+    world.check_accounts()
+    counts = packet_counts(world.leader.state)[name]
+    assert 0 <= -inside(counts) <= counts["switch_failure"]
+    assert totals(world, name).count_gaps == 1
+    assert len(crashing) == 2 or not counts["entered_or_replicated"]

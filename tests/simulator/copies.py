@@ -133,7 +133,6 @@ class CopyingPromises(WritePromises):
                 is_exact and counts["replicated"] <= made[name], NO_DROPS, f"{made[name]} copies: {counts}"
             )
             expect(not counts["too_many_passes"], NO_DROPS, f"{name} was denied a pass")
-        self.packets = list(self._countable_packets())
         super().check_accounts(state, nodes_failed=nodes_failed, endpoints_died=endpoints_died)
 
     def _countable_packets(self) -> Iterator[Packet]:

@@ -2,7 +2,7 @@
 
 import struct
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -10,6 +10,7 @@ from tasuki.fabric import Fabric, Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import MARKER, Records, record, split_records
 from tasuki.rollout import Build, Deployment, Generation, Stage, State, packet_counts
+from tasuki.rollout.state import Totals
 from tasuki.wire.p4runtime.externs import BankKey
 from tests.simulator import verdicts
 from tests.simulator.histories import Histories, Write
@@ -105,10 +106,12 @@ class Promises:
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.met: dict[str, list[Packet]] = defaultdict(list)
         self.killed_boots: set[str] = set()
+        self.crashed: set[str] = set()
         self.taken_for_dead: set[str] = set()
         self.may_drop: set[str] = set()  # Deployments that a drain has cut off, with the operator's leave.
         self._loads: dict[int, Counter[tuple[str, str]]] = {}
         self._holders: dict[str, set[str]] = defaultdict(set)
+        self._copiers: dict[str, set[str]] = defaultdict(set)
         self._stored_sequences: Counter[str] = Counter()
         self._segments: dict[str, tuple] = {}
 
@@ -195,6 +198,7 @@ class Promises:
             self._stored_sequences[tally.boot] = tally.sequence
         for generation in state.generations.values():
             self._holders[generation.deployment].update(*generation.routing.holders.values())
+            self._copiers[generation.deployment] |= generation.routing.copiers
         for name, version in self.acknowledged.items():
             found = state.deployments.get(name)
             expect(found and found.target and found.version >= version, DURABLE, f"{name} {version} is gone")
@@ -267,6 +271,8 @@ class Promises:
         """Called at the end, when nothing is in flight."""
         if self.is_strict:
             self.check_histories(state)
+        self._check_exactness(state)
+        self.packets = list(self._countable_packets())
         lost = Counter(packet.deployment for packet in self.packets if not packet.delivered)
         excused = Counter(packet.deployment for packet in self.packets if self._is_beyond_counting(packet))
         all_counts, unexplained, uncounted = packet_counts(state), 0, Counter()
@@ -292,6 +298,32 @@ class Promises:
         expect(uncounted.total() <= strays["unknown_vni"], NO_DROPS, f"{+uncounted} uncounted: {strays}")
         self._check_strays(uncounted)
         self._check_registers(state, nodes_failed=nodes_failed)
+
+    def _countable_packets(self) -> Iterator[Packet]:
+        return iter(self.packets)
+
+    def _check_exactness(self, state: State) -> None:
+        """Counts with no gap are the truth. A gap needs a crashed rack or copier, and excuses no excess."""
+        all_counts = packet_counts(state)
+        strays = all_counts.pop(NO_DEPLOYMENT)["unknown_vni"]
+        for name, counts in all_counts.items():
+            packets = [packet for packet in self.packets if packet.deployment == name]
+            copies, delivered = sum(p.is_copy for p in packets), sum(p.delivered for p in packets)
+            truth = {"entered": len(packets) - copies, "replicated": copies, "delivered": delivered}
+            short = {what: true - counts[what] for what, true in truth.items()}
+            how = f"{name} shows {counts}, and the truth is {truth}"
+            is_low = counts["entered_or_replicated"] <= short["entered"] + short["replicated"]
+            expect(is_low and min(short.values()) >= 0, NO_DROPS, f"a count is too high: {how}")
+            if state.totals.get(name, Totals()).count_gaps:
+                racks = {
+                    p.endpoint for build in self.stored[name].values() for p in build.chain.service.ports
+                }
+                expect(self.crashed & (racks | self._copiers[name]), NO_DROPS, f"a false gap: {how}")
+                continue
+            dropped = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
+            is_exact = short["entered"] <= strays and short["replicated"] == short["delivered"] == 0
+            is_exact &= dropped >= len(packets) - delivered - short["entered"]
+            expect(is_exact, NO_DROPS, f"a count is too low, and no gap is shown: {how}")
 
     def _check_only_allowed_drops(self, name: str, lost: int, counts: Counter[str]) -> None:
         """A switch that is taken for dead before it has reported its drops has them counted twice."""

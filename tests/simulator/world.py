@@ -262,9 +262,9 @@ class World:
                     for version, b in self.promises.stored[name].items()
                     if version >= live
                 }
-                port = self.rng.choice(
-                    [p for p in min(places, key=repr) if all(p in ports for ports in places)]
-                )
+                if not (ports := [p for p in min(places, key=repr) if all(p in each for each in places)]):
+                    continue
+                port = self.rng.choice(ports)
                 if process := self.wiring.processes.get(port.endpoint):
                     source = self.rng.randrange(FLOWS_PER_PORT) if self.is_strict else 0
                     datagram = self.promises.datagram(name, port, self.rng.choice((1, 2)), source)
@@ -471,6 +471,7 @@ class World:
     def kill(self, name: str) -> None:
         """Kills a node as a failure does. To power off a drained switch excuses nothing, and is not this."""
         self.promises.taken_for_dead.add(name)
+        self.promises.crashed.add(name)
         self.endpoints_died |= name in self.fabric.endpoints
         self.promises.histories.note_death(name, self.wiring.processes[name].machine.cells)
         self.wiring.kill(name)

@@ -340,6 +340,7 @@ def accounts_balance(seen: Evidence) -> Finding:
         row = life.readings[-1]
         arrived = seen.fates.copies[seen.sent_between(life.stream, life.since, np.inf)].sum()
         surplus = row["delivered"] + sum(row["drops"].values()) - row["entered"] - row["replicated"]
+        surplus -= row.get("entered_or_replicated") or 0
         is_exact = not seen.excuses.failures and life.since == -np.inf
         if (
             not 0 <= surplus <= row["drops"].get("switch_failure", 0)

@@ -109,6 +109,8 @@ class Deployment(Document):
     entered: int
     replicated: int = 0
     """The packets that multicast and cloning added. Each is delivered or dropped like one that entered."""
+    entered_or_replicated: int = 0
+    """Packets that are in neither count, because a rack and a switch that makes copies crashed together."""
     delivered: int
     drops: dict[str, int]
     lost_digests: dict[str, int] = Field(default_factory=dict)

@@ -18,7 +18,9 @@ DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
 DIGEST_CHANGED, DIGEST_SWITCH_FAILURE = "digest_changed", "digest_switch_failure"
 LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_UNREAD)
 """These count digests, and not packets."""
-NOT_DROPS = ("entered", "replicated", "delivered", SHED_EXCESS, *LOST_DIGESTS)
+ENTERED_OR_REPLICATED = "entered_or_replicated"
+"""Packets that came out of a rack and a copier which crashed together. Only the leader counts them."""
+NOT_DROPS = ("entered", "replicated", ENTERED_OR_REPLICATED, "delivered", SHED_EXCESS, *LOST_DIGESTS)
 """All other counts in a report are of drops."""
 
 

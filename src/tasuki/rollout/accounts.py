@@ -10,7 +10,7 @@ from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
-from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, SHED_EXCESS
+from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
@@ -234,12 +234,19 @@ def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict
 def inside(counts: Counter[str]) -> int:
     """Return how many of a deployment's packets have entered and not come out, by its counts."""
     drops = sum(count for reason, count in counts.items() if reason not in (*NOT_DROPS, *_OUTSIDE_THE_ROUTES))
-    return counts["entered"] + counts["replicated"] - (counts["delivered"] + drops - counts[SHED_EXCESS])
+    gone_in = counts["entered"] + counts["replicated"] + counts[ENTERED_OR_REPLICATED]
+    return gone_in - (counts["delivered"] + drops - counts[SHED_EXCESS])
 
 
 def balance_of(state: State, generation: Generation) -> int:
     """Return how many packets the stored reports show inside a generation, less those counted as lost."""
     return sum(tally.balances.get(generation.number, 0) for tally in state.tallies.values()) - generation.lost
+
+
+def unexplained_packets(state: State, deployment: str) -> int:
+    """Return how many packets have gone in and not come out, and are in no present generation's books."""
+    in_generations = sum(balance_of(state, each) for each in state.generations_of(deployment))
+    return inside(packet_counts(state)[deployment]) - in_generations
 
 
 def report_count_gap(situation: Situation, deployment: str, why: str) -> None:

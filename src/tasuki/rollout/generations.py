@@ -17,6 +17,7 @@ from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
 from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
 from tasuki.rollout.run_states import RunCause, RunState
+from tasuki.rollout.settlement import note_missing_counts
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State, Tally
 from tasuki.rollout.totals import owner_of
@@ -360,6 +361,7 @@ def _retire(situation: Situation, old: Generation) -> None:
         unseen = losses.unseen_entries(situation, old)
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
         old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)
+        note_missing_counts(situation, old)
     if given_up := situation.state.given_up().intersection(old.routing.entries) - old.fenced:
         old = situation.update_generation(old, fenced=old.fenced | given_up)
     old = losses.count_losses(situation, old)

@@ -9,6 +9,7 @@ is the sum of every node's balance. That also covers a dead endpoint, where pack
 
 Copies also enter on no link, at the *copier* that makes them. Nobody knows of those that it had not reported
 when it failed. So a packet of which such copies are lost counts once, however many they were.
+Counts that come after their generation is forgotten, or never, are left to `settlement.py`.
 """
 
 from collections import defaultdict
@@ -41,26 +42,10 @@ def lost_packets(situation: Situation, generation: Generation) -> int | None:
 
 def book_losses(situation: Situation, closed: Generation) -> None:
     """Move the final figure to the deployment's totals, as the generation is forgotten."""
-    _book_unreported_sources(situation, closed)
     if closed.lost:
         add_to_totals(situation.state, closed.deployment, counts={"switch_failure": closed.lost})
         message = f"Up to {closed.lost} packets were lost with a failed node."
         situation.record("packets_lost", message, deployment=closed.deployment)
-
-
-def _book_unreported_sources(situation: Situation, closed: Generation) -> None:
-    """Count the packets that came out beyond those known to have gone in, if a source died with its count."""
-    state = situation.state
-    surplus = -sum(state.tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
-    racks = set(situation.endpoints_of(closed)) - situation.yet_to_join(closed)
-    if surplus <= 0:
-        return
-    if any(not situation.up(each) and each not in situation.observed.dead for each in closed.routing.copiers):
-        return  # That one is only silent, and may yet report the same copies itself.
-    if closed.restarted:  # A copier. Nobody can tell its copies from packets that a dead rack let in.
-        add_to_totals(state, closed.deployment, counts={"replicated": surplus})
-    elif any(closed.number not in state.tallies[rack].closed for rack in racks):
-        add_to_totals(state, closed.deployment, counts={"entered": surplus})
 
 
 def is_hit(situation: Situation, generation: Generation) -> bool:
@@ -150,7 +135,7 @@ def _have_all_sources_reported(situation: Situation, closed: Generation) -> bool
     """Say whether each endpoint and copier has given its final counts, as one does that was only silent."""
     sources = closed.routing.copiers.union(situation.endpoints_of(closed))
     has_closed = (closed.number in situation.state.tallies[source].closed for source in sources)
-    return not closed.restarted and all(has_closed)
+    return closed.restarted.isdisjoint(closed.routing.copiers) and all(has_closed)
 
 
 def _has_buffered(situation: Situation, closed: Generation) -> bool:

@@ -23,6 +23,7 @@ from tasuki.rollout import (
     losses,
     restoring,
     routes,
+    settlement,
     stopping,
     switches,
     upkeep,
@@ -52,6 +53,7 @@ def step(given: Situation) -> Procedure[State]:
             generations.advance(situation, deployment)
             stopping.advance(situation, deployment)
             restoring.count_lost_packets(situation, deployment, before=given.state)
+            settlement.advance(situation, deployment.id)
     # A repair may need a switch that is empty, and cannot recall one that is being loaded or is granted.
     has_failures = bool(situation.observed.down or situation.observed.troubled)
     switches.advance(situation, may_take=not has_failures)
@@ -87,8 +89,9 @@ def step(given: Situation) -> Procedure[State]:
 
 
 def changing(situation: Situation) -> frozenset[str]:
-    """Return the deployments that are between two releases or two sets of routes, or wait for better ones."""
+    """Return the deployments that are between two releases or sets of routes, or await routes or counts."""
     state, found = situation.state, set(situation.memory.routes)
+    found.update(name for name, totals in state.totals.items() if totals.unsettled)
     for deployment in state.deployments.values():
         generations = state.generations.by_deployment.get(deployment.id, ())
         is_live = deployment.serving == deployment.target and deployment.live_version == deployment.version
@@ -132,10 +135,9 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
     for generation in list(state.generations.values()):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]
-        elif name in generation.invited:
-            situation.update_generation(generation, invited=generation.invited - {name})
-        elif name in generation.routing.copiers:
-            situation.update_generation(generation, restarted=generation.restarted | {name})
+        elif name in generation.routing.copiers or name in situation.endpoints_of(generation):
+            restarted = generation.restarted | {name} if before.boot else generation.restarted
+            situation.update_generation(generation, invited=generation.invited - {name}, restarted=restarted)
     for link in list(state.hold_downs):
         if name in link_ends(link):
             del state.hold_downs[link]

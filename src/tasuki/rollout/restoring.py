@@ -160,9 +160,7 @@ def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[st
 def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
     """Count as lost what has entered and not come out, unless later routes have it in their books."""
     state = situation.state
-    lost = accounts.inside(accounts.packet_counts(state)[deployment])
-    lost -= sum(accounts.balance_of(state, each) for each in state.generations_of(deployment))
-    if lost > 0:
+    if (lost := accounts.unexplained_packets(state, deployment)) > 0:
         add_to_totals(state, deployment, counts={"switch_failure": lost})
         message = f"Up to {lost} packets were lost in the restore."
         situation.record("packets_lost", message, deployment=deployment)
@@ -223,8 +221,13 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             queued_digests=tally.queued_digests,
         )
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
-        counts_so_far = latest.totals.get(name, Totals()).counts
-        state.totals[name] = replace(state.totals.get(name, Totals()), counts=counts_so_far)
+        in_backup_totals, so_far = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
+        state.totals[name] = replace(
+            in_backup_totals,
+            counts=so_far.counts,
+            unsettled=so_far.unsettled,
+            overestimate=so_far.overestimate,
+        )
         if lost := sum(generation.lost for generation in latest.generations_of(name)):
             add_to_totals(state, name, counts={"switch_failure": lost})
 

@@ -340,7 +340,7 @@ class Generation:
     invited: frozenset[str] = frozenset()
     unheard: frozenset[str] = frozenset()
     restarted: frozenset[str] = frozenset()
-    """Its copiers that have restarted since it was committed."""
+    """Its racks and copiers that have restarted since it was committed."""
     has_leave_to_drop: bool = False
     """It strands flows, and has done so since a drain allowed that."""
     borrows_from: frozenset[int] = frozenset()
@@ -487,6 +487,23 @@ class Checkpoint:
 
 
 @dataclass(frozen=True, slots=True)
+class AwaitedCounts:
+    """A node in this `boot` has yet to give its final counts of this generation, and of earlier ones."""
+
+    boot: str
+    generation: int
+    is_source: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Unsettled:
+    """The nodes whose final counts a deployment lacks: see `settlement.py`."""
+
+    awaited: Mapping[str, AwaitedCounts] = field(default_factory=dict)
+    crashed: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
 class Totals:
     """A deployment's counts from boots, pipelines and generations that are gone."""
 
@@ -496,6 +513,9 @@ class Totals:
     counter_losses: int = 0
     count_gaps: int = 0
     """How often its packet counts may have missed packets, of which nobody knows how many."""
+    unsettled: Unsettled | None = None
+    overestimate: int = 0
+    """By how much `switch_failure` exceeded what the other counts explain, when they were last settled."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.epochs import since_epoch
@@ -40,12 +41,13 @@ def add_to_totals(
     for name, cells in uncleared(state, deployment, counters or {}).items():
         arrays[name] = add_cells([arrays.get(name, {}), cells])
     summed = Counter(totals.counts) + Counter(counts)
-    state.totals[deployment] = Totals(
-        dict(summed),
-        arrays,
-        totals.register_losses + register_losses,
-        totals.counter_losses + counter_losses,
-        totals.count_gaps + count_gaps,
+    state.totals[deployment] = replace(
+        totals,
+        counts=dict(summed),
+        counters=arrays,
+        register_losses=totals.register_losses + register_losses,
+        counter_losses=totals.counter_losses + counter_losses,
+        count_gaps=totals.count_gaps + count_gaps,
     )
 
 

@@ -157,6 +157,10 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             "packets",
             f"{shown.entered:,} entered, {shown.replicated:,} replicated, {shown.delivered:,} delivered",
         ),
+        (
+            "entered or replicated",
+            f"{shown.entered_or_replicated:,} more" if shown.entered_or_replicated else "",
+        ),
         ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
         ("digests lost", ", ".join(f"{count:,} {reason}" for reason, count in shown.lost_digests.items())),
         (

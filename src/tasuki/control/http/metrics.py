@@ -46,6 +46,10 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
 _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "packets_entered": ("Packets that entered the fabric.", lambda d: d.entered),
     "packets_replicated": ("Packets that multicast and cloning added.", lambda d: d.replicated),
+    "packets_entered_or_replicated": (
+        "Packets of which a crash hid whether they entered or were copies.",
+        lambda d: d.entered_or_replicated,
+    ),
     "packets_delivered": ("Packets that left by a port.", lambda d: d.delivered),
     "count_gaps": (
         "Crashes and restores that may have left an unknown number of packets or digests uncounted.",

@@ -115,6 +115,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         lost_copies=lost_copies(situation, shown),
         entered=packets["entered"],
         replicated=packets["replicated"],
+        entered_or_replicated=packets["entered_or_replicated"],
         delivered=packets["delivered"],
         drops=_dropped(packets),
         lost_digests={reason: packets[reason] for reason in LOST_DIGESTS if packets[reason]},
