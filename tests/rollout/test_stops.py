@@ -502,7 +502,9 @@ def test_a_rack_that_crashes_once_it_has_been_heard_after_a_restore_hides_no_los
     world, lost, counted = with_a_rack_that_crashes_after_a_restore(is_heard_first=True)
     assert counted >= lost > 0
     assert packet_counts(world.leader.state)["a"]["entered"] == len(world.promises.packets)
-    assert not count_gaps(world)
+    [gap] = [each.message for each in world.leader.state.events.values() if "unknown number" in each.message]
+    assert count_gaps(world) == 1  # Nobody knows what the rack's hosts sent as it crashed.
+    assert "restore" not in gap
 
 
 def test_a_rack_that_crashes_unheard_after_a_restore_hides_no_packet_that_its_switches_got():

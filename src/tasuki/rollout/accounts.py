@@ -130,13 +130,18 @@ def book_dead_queues(situation: Situation) -> None:
 
 
 def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> None:
-    """Count what waited for controllers on a node that is gone. Only it knew of any since its report."""
+    """Count what waited for controllers on a node that is gone. Only it knew of any since its report.
+
+    The gap for packet-ins is left to `settlement.py`, which reports one for every crash of a rack.
+    """
     for reason, queued in ((UNREAD, tally.queued_packet_ins), (DIGEST_SWITCH_FAILURE, tally.queued_digests)):
         for deployment, waiting in queued.items():
-            if is_kept(state, deployment):
-                add_to_totals(state, deployment, counts={reason: waiting}, count_gaps=1)
-                message = f"The counts may lack packet-ins or digests that {node} took after its last report."
-                state.record(Event(now_s, "packets_lost", message, deployment=deployment))
+            add_to_totals(state, deployment, counts={reason: waiting})
+    for deployment in tally.queued_digests:
+        if is_kept(state, deployment):
+            add_to_totals(state, deployment, count_gaps=1)
+            message = f"The counts may lack digests that {node} made after its last report."
+            state.record(Event(now_s, "packets_lost", message, deployment=deployment))
 
 
 def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:
