@@ -67,5 +67,5 @@ def test_a_backup_is_restored(tmp_path):
         for name in ("acme.app", "held"):
             assert rig.client.wait_until_live(name, 1).count_gaps == 1
             assert rig.client.counters(name).losses
-        assert "unknown number of packets" in tasuki("status", "held", "--state", tmp_path).stdout
+        assert "have left 1 gap" in tasuki("status", "held", "--state", tmp_path).stdout
         expect_both_to_carry_on(rig)
