@@ -167,7 +167,8 @@ def test_state_follows_rows_through_random_changes_of_keys_undos_and_pauses(new_
         if is_paused := draw.random() < 0.3:
             client.pause(switch.name)
         if step > 3 and draw.random() < 0.4:
-            restored = draw.randrange(1, len(longest_masks))
+            oldest_kept = len(longest_masks) - 9
+            restored = max(oldest_kept, draw.randrange(1, len(longest_masks)))
             answer, longest = client.restore(switch.name, restored), longest_masks[restored - 1]
         else:
             edited, longest = drawn()

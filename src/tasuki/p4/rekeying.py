@@ -71,7 +71,7 @@ def state_id(match: Sequence[Match], priority: int, key_changes: str) -> int:
     """Number a row's state, given its table's `key_changes`."""
     if not key_changes:
         return row_id(match, priority)
-    changes, row = list(decode_key_changes(key_changes)), (tuple(match), priority)
+    changes, row = list(_decoded_at(id(key_changes), key_changes)), (tuple(match), priority)
     while changes and (earlier := changes[-1].earlier_row(row)):
         row = earlier
         changes.pop()
@@ -113,6 +113,12 @@ def _check(changes: Sequence[KeyChange], table: TableSignature) -> None:
 
 def _chosen(spellings: Sequence[RowKey], as_written: frozenset[int]) -> RowKey:
     return spellings[-1] if as_written and row_id(*spellings[-1]) in as_written else spellings[0]
+
+
+@lru_cache(maxsize=32)
+def _decoded_at(_address: int, key_changes: str) -> tuple[KeyChange, ...]:
+    """Cache by address, or each row would compare two equal copies of a text that may list every row."""
+    return decode_key_changes(key_changes)
 
 
 @lru_cache(maxsize=256)
