@@ -1,28 +1,37 @@
-"""How many segments an edit of tables changes, and whether bytes creep up over many edits.
+"""What it costs to compile an edit, how many segments it changes, and whether bytes creep up over many.
 
     python -m benchmarks.compiler.edits WORKLOAD... [--every N]
 
-Each deployment's versions are split in turn, each from the last, with the limits and the time that a running
-cluster gives them. The last version is then split from scratch too. Edits of entries alone are left out.
+Each deployment's versions are compiled in turn, each from the last, as a leader's worker does it: the
+document is read, the program is split, and new segments and banks are loaded on trial. The last version is
+then compiled from scratch too. Times are processor time.
 """
 
 import argparse
-import json
+import gc
 import time
+from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from statistics import median
 
+import numpy as np
+
 from benchmarks.compiler.families import print_table
-from tasuki import p4
-from tasuki.fabric import Refusal
-from tasuki.offline import read_workload
+from tasuki.control.builds import compile_version, decode_split
+from tasuki.control.request import read_sent_request
+from tasuki.emulator.engine import Segment
+from tasuki.emulator.traffic import Version, read_versions
+from tasuki.fabric import Refusal, load_fabric
 from tasuki.place import Network, first_limits
-from tasuki.rollout import Policy
-from tasuki.split import Limits, Split, split
+from tasuki.rollout import DEFAULT_POLICY, Compiled, CompileJob
+from tasuki.split import Limits, Split
 
 _FEW_SEGMENTS = 2
+_KINDS = ("first", "tables", "entries", "refused")
 
 
 @dataclass
@@ -30,52 +39,70 @@ class History:
     """One deployment's edits. `last` is its split after them all, and `fresh` the same from scratch."""
 
     changed_segments: list[int] = field(default_factory=list)
-    cpu_s: list[float] = field(default_factory=list)
-    refused: int = 0
+    cpu_s: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    refused_without_proof: int = 0
     last: Split | None = None
     fresh: Split | None = None
 
 
-def versions_of(folder: Path, name: str) -> list[bytes]:
-    """Read a deployment's programs in order, leaving out each that is the same as the one before."""
-    programs: list[bytes] = []
-    for file in (folder / "deployments" / f"{name}.json", *sorted(folder.glob(f"edits/*-{name}.json"))):
-        program = (file.parent / json.loads(file.read_bytes())["program"]).read_bytes()
-        if program not in programs[-1:]:
-            programs.append(program)
-    return programs
+def compiled(version: Version, limits: Limits, last: Compiled | None) -> tuple[Compiled | Refusal, float]:
+    """Return what a worker makes of a version, and the processor time that it takes."""
+    name, body = version.name, version.request()
+    search_s = DEFAULT_POLICY.edit_search_s if last else DEFAULT_POLICY.first_search_s
+    gc.collect()
+    started_s = time.process_time()
+    request, _ = read_sent_request(name, body)
+    job = CompileJob(name, name, 1, request.digest, limits, (last.build,) if last else (), search_s)
+    found = compile_version(job, request, last.blobs if last else {}, partial(Segment, is_on_trial=True))
+    return found, time.process_time() - started_s
 
 
-def replay(folder: Path, name: str, limits: Limits) -> History:
-    policy, history, accepted = Policy(), History(), None
-    for program in map(p4.load_program, versions_of(folder, name)):
-        previous, started_s = history.last, time.process_time()
-        search_s = policy.edit_search_s if previous else policy.first_search_s
-        found = split(program, limits, time_limit_s=search_s, clock=time.process_time, previous=previous)
+def replay(versions: Sequence[Version], limits: Limits) -> History:
+    gc.disable()  # A worker collects between its jobs.
+    history, last, accepted = History(), None, None
+    for version in versions:
+        found, cpu_s = compiled(version, limits, last)
         if isinstance(found, Refusal):
-            history.refused += not found.reasons[0].proven
+            history.cpu_s["refused"].append(cpu_s)
+            history.refused_without_proof += not found.reasons[0].proven
             continue
-        history.last, accepted = found, program
-        if previous:
-            old_programs = {segment.program for segment in previous.segments}
-            history.changed_segments.append(sum(new.program not in old_programs for new in found.segments))
-            history.cpu_s.append(time.process_time() - started_s)
-    if accepted:
-        fresh = split(accepted, limits, time_limit_s=policy.first_search_s, clock=time.process_time)
-        history.fresh = fresh if isinstance(fresh, Split) else history.last
+        kind = "first" if last is None else "entries" if found.build.source == last.build.source else "tables"
+        history.cpu_s[kind].append(cpu_s)
+        if last and kind == "tables":
+            history.changed_segments.append(len(set(found.build.programs) - set(last.build.programs)))
+        last, accepted = found, version
+    if last and accepted:
+        fresh, _ = compiled(accepted, limits, None)
+        history.last, history.fresh = (
+            _split_of(last),
+            _split_of(fresh if isinstance(fresh, Compiled) else last),
+        )
     return history
 
 
-def summary(histories: list[History]) -> list[object]:
-    changed = [count for history in histories for count in history.changed_segments]
-    cpu_s = [seconds for history in histories for seconds in history.cpu_s]
-    few_share = sum(count <= _FEW_SEGMENTS for count in changed) / len(changed)
-    cells: list[object] = [len(changed), sum(history.refused for history in histories), median(changed)]
-    cells += [f"{few_share:.0%}", f"{median(cpu_s):.2f}", f"{max(cpu_s):.2f}"]
-    for splits in ([each.last for each in histories], [each.fresh for each in histories]):
-        carried_bytes = sum(each.carried_bytes for each in splits if each)
-        cells.append(f"{carried_bytes} in {sum(len(each.segments) for each in splits if each)} segments")
+def _split_of(version: Compiled) -> Split:
+    return decode_split(version.blobs[version.build.split])
+
+
+def times(histories: Sequence[History]) -> list[object]:
+    cells: list[object] = []
+    for kind in _KINDS:
+        cpu_ms = [1000 * seconds for history in histories for seconds in history.cpu_s[kind]]
+        shown = " / ".join(f"{each:.0f}" for each in np.percentile(cpu_ms, (50, 90, 100))) if cpu_ms else ""
+        cells.append(f"{shown} ({len(cpu_ms)})")
     return cells
+
+
+def outcomes(histories: Sequence[History]) -> list[object]:
+    changed = [count for history in histories for count in history.changed_segments]
+    few_share = sum(count <= _FEW_SEGMENTS for count in changed) / len(changed)
+    cells: list[object] = [sum(history.refused_without_proof for history in histories)]
+    cells += [f"{median(changed)}; {sum(changed) / len(changed):.2f}", f"{few_share:.0%}"]
+    pairs = [(each.last, each.fresh) for each in histories if each.last and each.fresh]
+    for splits in zip(*pairs, strict=True):
+        carried_bytes = sum(each.carried_bytes for each in splits)
+        cells.append(f"{carried_bytes} in {sum(len(each.segments) for each in splits)} segments")
+    return [*cells, max(last.carried_bytes - fresh.carried_bytes for last, fresh in pairs)]
 
 
 def main() -> None:
@@ -84,18 +111,21 @@ def main() -> None:
     parser.add_argument("--every", type=int, default=1, help="take only every Nth deployment")
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
-    rows = []
+    histories = {}
     with ProcessPoolExecutor(options.workers) as pool:
         for folder in options.workloads:
-            workload = read_workload(folder)
-            network = Network(workload.fabric)
-            replays = [
-                pool.submit(replay, folder, deployment.name, first_limits(network, deployment.service))
-                for deployment in workload.deployments[:: options.every]
-            ]
-            rows.append([folder.name, *summary([each.result() for each in replays])])
-    headings = ["workload", "edits", "refused without proof", "segments changed, median", "two at most"]
-    print_table([*headings, "CPU s, median", "most", "bytes after the edits", "from scratch"], rows)
+            fabric = load_fabric((folder / "fabric.json").read_bytes())
+            network, edits = Network(fabric), read_versions(folder / "edits", fabric)
+            replays = []
+            for first in read_versions(folder / "deployments", fabric)[:: options.every]:
+                versions = [first, *(edit for edit in edits if edit.name == first.name)]
+                replays.append(pool.submit(replay, versions, first_limits(network, first.service)))
+            histories[folder.name] = [each.result() for each in replays]
+    print("CPU ms: median / p90 / most (count)")
+    print_table(["workload", *_KINDS], [[name, *times(each)] for name, each in histories.items()])
+    headings = ["workload", "refused without proof", "segments changed: median; mean", "two at most"]
+    headings += ["bytes after the edits", "from scratch", "most above its own"]
+    print_table(headings, [[name, *outcomes(each)] for name, each in histories.items()])
 
 
 if __name__ == "__main__":
