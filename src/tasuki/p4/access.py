@@ -7,7 +7,7 @@ only count stages, adds `implicit_reads` and `implicit_writes`. A write is what 
 
 from collections.abc import Iterable
 
-from tasuki.p4.expressions import Field, Op, fields_in, valid, walk
+from tasuki.p4.expressions import Field, fields_in, valid
 from tasuki.p4.program import (
     COUNTED_BYTES,
     EGRESS_SPEC,
@@ -27,17 +27,15 @@ from tasuki.p4.statements import (
     Count,
     Drop,
     Exit,
+    Footprint,
     Hash,
-    Meter,
-    Random,
     ReadRegister,
     SetInvalid,
     SetValid,
     ShiftStack,
     Statement,
     WriteRegister,
-    flatten,
-    operands,
+    footprint_of,
 )
 
 GLUE_OPERATORS = frozenset({"&", "|", "<<", ">>", "?", "==", "!=", "and", "or", "not"})
@@ -46,60 +44,59 @@ _GLUE_STATEMENTS = (Assign, SetValid, SetInvalid, CopyHeader, Drop, Exit)
 Code = Statement | Action | Node
 
 
+def footprints(code: Code) -> list[Footprint]:
+    """For a table, those of all its actions."""
+    if isinstance(code, Table):
+        return [action.footprint for action in code.actions]
+    if isinstance(code, Conditional):
+        return []
+    return [code.footprint if isinstance(code, Action) else footprint_of([code])]
+
+
 def statements_in(code: Code) -> list[Statement]:
     """Flattened, and for a table those of all its actions."""
-    match code:
-        case Table():
-            return [statement for action in code.actions for statement in flatten(action.body)]
-        case Action():
-            return list(flatten(code.body))
-        case Conditional():
-            return []
-        case _:
-            return list(flatten([code]))
+    return [statement for footprint in footprints(code) for statement in footprint.statements]
 
 
 def reads(code: Code, program: Program) -> set[Field]:
     if isinstance(code, Conditional):
         return fields_in(code.condition)
     found = {key.field for key in code.keys} if isinstance(code, Table) else set()
-    for statement in statements_in(code):
-        match statement:
-            case CopyHeader(source=header):
-                found |= _fields_of([header], program)
-            case CopyStack(source=stack) | ShiftStack(stack=stack):
-                found |= _fields_of(program.stacks[stack], program)
-            case _:
-                found.update(*map(fields_in, operands(statement)))
+    for footprint in footprints(code):
+        found |= footprint.reads
+        for statement in footprint.others:
+            match statement:
+                case CopyHeader(source=header):
+                    found |= _fields_of([header], program)
+                case CopyStack(source=stack) | ShiftStack(stack=stack):
+                    found |= _fields_of(program.stacks[stack], program)
     return found
 
 
 def writes(code: Code, program: Program) -> set[Field]:
     found: set[Field] = set()
-    for statement in statements_in(code):
-        match statement:
-            case Assign() | Hash() | Random() | ReadRegister() | Meter():
-                found.add(statement.target)
-            case SetValid(header) | SetInvalid(header) | CopyHeader(target=header):
-                found |= _fields_of([header], program)
-            case CopyStack(target=stack) | ShiftStack(stack=stack):
-                found |= _fields_of(program.stacks[stack], program)
-            case Drop():
-                found.add(EGRESS_SPEC)
+    for footprint in footprints(code):
+        found |= footprint.writes
+        for statement in footprint.others:
+            match statement:
+                case SetValid(header) | SetInvalid(header) | CopyHeader(target=header):
+                    found |= _fields_of([header], program)
+                case CopyStack(target=stack) | ShiftStack(stack=stack):
+                    found |= _fields_of(program.stacks[stack], program)
+                case Drop():
+                    found.add(EGRESS_SPEC)
     return found
 
 
 def arrays(code: Code) -> set[str]:
-    return {
-        s.array for s in statements_in(code) if isinstance(s, ReadRegister | WriteRegister | Count | Meter)
-    }
+    return {name for footprint in footprints(code) for name in footprint.arrays}
 
 
 def counts_packets(code: Code) -> bool:
     """Say whether it uses one of the program's own counters."""
     if isinstance(code, Table) and code.direct_counter is not None and not is_added(code.direct_counter):
         return True
-    return any(isinstance(statement, Count) for statement in statements_in(code))
+    return any(isinstance(each, Count) for footprint in footprints(code) for each in footprint.others)
 
 
 def most_writes(program: Program, register: str) -> int:
@@ -168,13 +165,13 @@ def read_after_queueing(program: Program) -> set[Field]:
 
 def is_glue(table: Table) -> bool:
     """Whether the table takes no stage: it has no key, and only moves, masks, shifts and selects."""
-    return not table.keys and all(map(_is_glue_statement, statements_in(table)))
+    return not table.keys and all(map(_is_glue, footprints(table)))
 
 
-def _is_glue_statement(statement: Statement) -> bool:
-    parts = (part for operand in operands(statement) for part in walk(operand))
-    operators = {part.operator for part in parts if isinstance(part, Op)}
-    return isinstance(statement, _GLUE_STATEMENTS) and operators <= GLUE_OPERATORS
+def _is_glue(code: Footprint) -> bool:
+    return code.operators <= GLUE_OPERATORS and all(
+        isinstance(each, _GLUE_STATEMENTS) for each in code.others
+    )
 
 
 def _validity_of(fields: Iterable[Field], program: Program) -> set[Field]:

@@ -4,12 +4,14 @@ from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field
 
 import xxhash
+from msgspec.structs import astuple
+
+from tasuki.records import Record
 
 ROW_ID_BITS = 53  # The most that every JSON parser keeps exact.
 
 
-@dataclass(frozen=True, slots=True)
-class Masked:
+class Masked(Record, frozen=True, gc=False):
     """Matches where `key & mask == value`. Exact, lpm and ternary keys all take this form."""
 
     value: int
@@ -19,8 +21,7 @@ class Masked:
         return key & self.mask == self.value
 
 
-@dataclass(frozen=True, slots=True)
-class Range:
+class Range(Record, frozen=True, gc=False):
     """Matches from low to high inclusive, comparing the key's bits as unsigned."""
 
     low: int
@@ -33,14 +34,12 @@ class Range:
 Match = Masked | Range
 
 
-@dataclass(frozen=True, slots=True)
-class Call:
+class Call(Record, frozen=True, gc=False):
     action: str
     arguments: tuple[int, ...] = ()
 
 
-@dataclass(frozen=True, slots=True)
-class Entry:
+class Entry(Record, frozen=True):
     """One match for each key, and one call, or behind a selector a group: `calls[hash % len(calls)]`.
 
     The higher priority wins. It is 0 in a table that has no ternary or range key.
@@ -50,7 +49,17 @@ class Entry:
     match: tuple[Match, ...]
     calls: tuple[Call, ...]
     priority: int = 0
-    idle_timeout_ns: int = field(default=0, compare=False)
+    idle_timeout_ns: int = 0
+
+    def __eq__(self, other: object) -> bool:
+        """The idle time-out does not count."""
+        return isinstance(other, Entry) and astuple(self)[:-1] == astuple(other)[:-1]
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash(astuple(self)[:-1])
 
 
 def row_id(match: Iterable[Match], priority: int, layout: str = "") -> int:

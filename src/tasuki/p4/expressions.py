@@ -4,9 +4,10 @@ There is no boolean type. Comparisons, `and`, `or` and `not` yield 0 or 1, and a
 it is not 0. The writer puts back the conversions that BMv2 wants, all of which are glue.
 """
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
 from typing import Literal, NamedTuple
+
+from tasuki.records import Record
 
 VALID = "$valid$"
 
@@ -29,20 +30,17 @@ class Field(NamedTuple):
         return f"{self.header}.{self.name}"
 
 
-@dataclass(frozen=True, slots=True)
-class Const:
+class Const(Record, frozen=True):
     value: int
 
 
-@dataclass(frozen=True, slots=True)
-class Param:
+class Param(Record, frozen=True):
     """An argument of the enclosing action, by position."""
 
     index: int
 
 
-@dataclass(frozen=True, slots=True)
-class Op:
+class Op(Record, frozen=True):
     """`~` and `not` take one operand, `?` takes (condition, then, otherwise), and the rest take two.
 
     The casts take (value, width in bits). `two_comp_mod` wraps to a signed value of that width.
@@ -52,24 +50,21 @@ class Op:
     operands: tuple["Expression", ...]
 
 
-@dataclass(frozen=True, slots=True)
-class Lookahead:
+class Lookahead(Record, frozen=True):
     """Bits past the parser's cursor. BMv2 allows it only as a select key or as a whole assigned value."""
 
     offset_bits: int
     bits: int
 
 
-@dataclass(frozen=True, slots=True)
-class LastField:
+class LastField(Record, frozen=True):
     """A field of the element that the parser last extracted into a stack. Only in the parser."""
 
     stack: str
     name: str
 
 
-@dataclass(frozen=True, slots=True)
-class NextIndex:
+class NextIndex(Record, frozen=True):
     """The index of the element that the parser will next extract into a stack. Only in the parser."""
 
     stack: str
@@ -92,7 +87,9 @@ def is_boolean(expression: Expression) -> bool:
     """Whether its form alone shows that it is 0 or 1."""
     if isinstance(expression, Op):
         return expression.operator in COMPARISONS or expression.operator in CONNECTIVES
-    return expression.name == VALID if isinstance(expression, Field) else expression in (Const(0), Const(1))
+    if isinstance(expression, Field):
+        return expression.name == VALID
+    return isinstance(expression, Const) and expression.value in (0, 1)
 
 
 def walk(expression: Expression) -> Iterator[Expression]:
@@ -106,7 +103,18 @@ def walk(expression: Expression) -> Iterator[Expression]:
 
 
 def fields_in(expression: Expression) -> set[Field]:
-    return {part for part in walk(expression) if isinstance(part, Field)}
+    return fields_and_operators([expression])[0]
+
+
+def fields_and_operators(expressions: Iterable[Expression]) -> tuple[set[Field], set[Operator]]:
+    fields, operators, parts = set(), set(), list(expressions)
+    for part in parts:  # The list grows as it is read.
+        if type(part) is Op:
+            operators.add(part.operator)
+            parts += part.operands
+        elif type(part) is Field:
+            fields.add(part)
+    return fields, operators
 
 
 def rewrite(expression: Expression, rule: Callable[[Expression], Expression]) -> Expression:

@@ -19,10 +19,14 @@ its call and all the remaining steps before the next copy begins.
 import typing
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
+
+from msgspec.structs import astuple
 
 from tasuki.p4.entries import Call, Entry, Masked
 from tasuki.p4.expressions import VALID, Expression, Field, LastField, Lookahead
-from tasuki.p4.statements import Assign, Calculation, Statement
+from tasuki.p4.statements import Assign, Calculation, Footprint, Statement, footprint_of
+from tasuki.records import Record
 
 DROP_PORT = 511
 PASS_PORT = DROP_PORT
@@ -98,8 +102,7 @@ class Queue(typing.NamedTuple):
     delay_us: int = 0
 
 
-@dataclass(frozen=True, slots=True)
-class FieldType:
+class FieldType(Record, frozen=True):
     """For a varbit, `bits` is the most that it can hold. A header has at most one."""
 
     bits: int
@@ -231,25 +234,26 @@ class Parser:
         return sum(state.counted_steps for state in self.opening_states)
 
 
-@dataclass(frozen=True, slots=True)
-class Parameter:
+class Parameter(Record, frozen=True):
     """An entry's argument is unsigned, as on simple_switch. One that the program gives may be negative."""
 
     name: str
     bits: int
 
 
-@dataclass(frozen=True, slots=True)
-class Action:
+class Action(Record, frozen=True, dict=True):
     """Its name is unique within a table only."""
 
     name: str
     parameters: tuple[Parameter, ...] = ()
     body: tuple[Statement, ...] = ()
 
+    @cached_property
+    def footprint(self) -> Footprint:
+        return footprint_of(self.body)
 
-@dataclass(frozen=True, slots=True)
-class Key:
+
+class Key(Record, frozen=True):
     """Entries match `field & mask`, and call it `name`. A field of an invalid header is matched as 0."""
 
     name: str
@@ -258,14 +262,12 @@ class Key:
     mask: int | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class ByHit:
+class ByHit(Record, frozen=True):
     hit: str | None
     miss: str | None
 
 
-@dataclass(frozen=True, slots=True)
-class ByAction:
+class ByAction(Record, frozen=True):
     """(action, next node) for every action. `no_action` follows a miss that finds no default action."""
 
     targets: tuple[tuple[str, str | None], ...]
@@ -284,8 +286,7 @@ class DirectMeter:
         return self.name.startswith(ROW_ID_PREFIX)
 
 
-@dataclass(frozen=True, slots=True)
-class Table:
+class Table(Record, frozen=True):
     """`next` names the following node, where None is the pipeline's end, or says how to choose it.
 
     One whose entries may have idle time-outs always has a direct counter, which shows their hits.
@@ -306,18 +307,28 @@ class Table:
     initial_entries: tuple[Entry, ...] = ()  # rows to start from, which `load_entries` adds to a file's
     const_rows: frozenset[int] = frozenset()  # the `row_id` of each of those that cannot be changed
     key_changes: str = ""  # how edits have changed its keys, for `rekeying.py`
-    source: str = field(default="", compare=False)  # the file and line, where p4c has noted them
+    source: str = ""  # the file and line, where p4c has noted them
+
+    def __eq__(self, other: object) -> bool:
+        """`source` does not count."""
+        return isinstance(other, Table) and astuple(self)[:-1] == astuple(other)[:-1]
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash(self.name)
 
     @property
     def successors(self) -> tuple[str | None, ...]:
         match self.next:
+            case str() | None as only:
+                return (only,)
             case ByHit(hit, miss):
                 return tuple(dict.fromkeys((hit, miss)))
             case ByAction(targets, no_action):
                 fallback = [] if self.default else [no_action]
                 return tuple(dict.fromkeys([target for _, target in targets] + fallback))
-            case only:
-                return (only,)
 
     @property
     def has_priorities(self) -> bool:
@@ -348,16 +359,15 @@ class Table:
 
     def next_after(self, action: str | None, *, hit: bool) -> str | None:
         match self.next:
+            case str() | None as only:
+                return only
             case ByHit():
                 return self.next.hit if hit else self.next.miss
             case ByAction(targets, no_action):
                 return no_action if action is None else dict(targets)[action]
-            case only:
-                return only
 
 
-@dataclass(frozen=True, slots=True)
-class Conditional:
+class Conditional(Record, frozen=True):
     name: str
     condition: Expression
     true_next: str | None
@@ -410,7 +420,9 @@ class Program:
     aliases: Mapping[str, Field] = field(default_factory=dict)
 
     def type_of(self, of: Field) -> FieldType:
-        return self.headers[of.header].type_of(of.name)
+        header, name = of
+        fields = self.headers[header].fields
+        return _ONE_BIT if name == VALID else fields[name]
 
     def bits(self, of: Field) -> int:
         return self.type_of(of).bits

@@ -4,11 +4,14 @@ Logging and assertions have no statement: the loader leaves them out, and `find_
 Clones, further passes and digests are asked for by `Assign`: see `replication` and `digests`.
 """
 
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable, Sequence, Set
+from dataclasses import dataclass
 
-from tasuki.p4.expressions import Expression, Field, rewrite
+from msgspec import structs
+
+from tasuki.p4.expressions import Expression, Field, Operator, fields_and_operators, rewrite
 from tasuki.p4.hashes import Crc
+from tasuki.records import Record
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,8 +36,7 @@ class Calculation:
     crc: Crc | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Assign:
+class Assign(Record, frozen=True):
     """Stores a value, wrapped or saturated to the target's width, whether or not its header is valid.
 
     A varbit takes another varbit, and with it its length.
@@ -44,15 +46,13 @@ class Assign:
     value: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class SetValid:
+class SetValid(Record, frozen=True):
     """If the header is invalid: zeroes it, makes it valid, and adds its size to egress's packet_length."""
 
     header: str
 
 
-@dataclass(frozen=True, slots=True)
-class SetInvalid:
+class SetInvalid(Record, frozen=True):
     """If the header is valid: makes it invalid, and takes its size off egress's packet_length.
 
     Its fields keep their values.
@@ -61,24 +61,21 @@ class SetInvalid:
     header: str
 
 
-@dataclass(frozen=True, slots=True)
-class CopyHeader:
+class CopyHeader(Record, frozen=True):
     """Copies validity, and the fields only if the source is valid. Leaves packet_length alone."""
 
     target: str
     source: str
 
 
-@dataclass(frozen=True, slots=True)
-class CopyStack:
+class CopyStack(Record, frozen=True):
     """`CopyHeader` for each element, and the parser's index as well."""
 
     target: str
     source: str
 
 
-@dataclass(frozen=True, slots=True)
-class ShiftStack:
+class ShiftStack(Record, frozen=True):
     """push_front where `count` is positive and pop_front where it is negative.
 
     Elements move by swapping. The vacated ones become invalid, and hold the values that fell off.
@@ -88,18 +85,15 @@ class ShiftStack:
     count: int
 
 
-@dataclass(frozen=True, slots=True)
-class Drop:
+class Drop(Record, frozen=True):
     """Sets egress_spec to the drop port and mcast_grp to 0. Processing goes on, and may undo it."""
 
 
-@dataclass(frozen=True, slots=True)
-class Exit:
+class Exit(Record, frozen=True):
     """Ends this pipeline once the action has run to its end. Egress still follows ingress."""
 
 
-@dataclass(frozen=True, slots=True)
-class Hash:
+class Hash(Record, frozen=True):
     """target = base + hash % max(size, 1)"""
 
     target: Field
@@ -108,8 +102,7 @@ class Hash:
     size: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class Random:
+class Random(Record, frozen=True):
     """Draws from low to high inclusive. Leaves the target alone where low is above high."""
 
     target: Field
@@ -117,8 +110,7 @@ class Random:
     high: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class ReadRegister:
+class ReadRegister(Record, frozen=True):
     """Like every statement on an array, does nothing at all where the index is out of range."""
 
     target: Field
@@ -126,23 +118,20 @@ class ReadRegister:
     index: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class WriteRegister:
+class WriteRegister(Record, frozen=True):
     array: str
     index: Expression
     value: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class Count:
+class Count(Record, frozen=True):
     """Counts one packet, and the bytes that it had on arrival."""
 
     array: str
     index: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class Meter:
+class Meter(Record, frozen=True):
     """Stores the colour, which is always green (0). A meter that has rates is rewritten: see `metering`."""
 
     target: Field
@@ -150,23 +139,20 @@ class Meter:
     index: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class Learn:
+class Learn(Record, frozen=True):
     """Leaves the present values of some fields for the controller to fetch. `digest` names its table."""
 
     digest: str
     fields: tuple[Field, ...]
 
 
-@dataclass(frozen=True, slots=True)
-class Truncate:
+class Truncate(Record, frozen=True):
     """The packet will leave with at most this many bytes."""
 
     length_bytes: Expression
 
 
-@dataclass(frozen=True, slots=True)
-class If:
+class If(Record, frozen=True):
     """BMv2's jumps inside an action, as structure. Never glue, and never in a parser."""
 
     condition: Expression
@@ -192,12 +178,45 @@ _EXPRESSION_SLOTS: dict[type, tuple[str, ...]] = {
 }
 
 
-def flatten(body: Iterable[Statement]) -> Iterator[Statement]:
+def flatten(body: Iterable[Statement]) -> list[Statement]:
     """Every statement, each `If` followed by those of its two arms."""
+    statements = []
     for statement in body:
-        yield statement
-        if isinstance(statement, If):
-            yield from flatten(statement.then + statement.otherwise)
+        statements.append(statement)
+        if type(statement) is If:
+            statements += flatten(statement.then + statement.otherwise)
+    return statements
+
+
+class Footprint(Record, frozen=True):
+    """What some `statements`, which are flattened, name. `reads` and `writes` leave out whole headers.
+
+    `others` are the statements that are not an `Assign`.
+    """
+
+    statements: Sequence[Statement]
+    others: Sequence[Statement]
+    reads: Set[Field]
+    writes: Set[Field]
+    operators: Set[Operator]
+    arrays: Set[str]
+
+
+def footprint_of(body: Iterable[Statement]) -> Footprint:
+    statements, others, expressions, writes, arrays = flatten(body), [], [], set(), set()
+    for statement in statements:
+        if isinstance(statement, Assign):
+            expressions.append(statement.value)
+            writes.add(statement.target)
+            continue
+        others.append(statement)
+        expressions += operands(statement)
+        if isinstance(statement, Hash | Random | ReadRegister | Meter):
+            writes.add(statement.target)
+        if isinstance(statement, ReadRegister | WriteRegister | Count | Meter):
+            arrays.add(statement.array)
+    reads, operators = fields_and_operators(expressions)
+    return Footprint(statements, others, reads, writes, operators, arrays)
 
 
 def operands(statement: Statement) -> list[Expression]:
@@ -213,7 +232,9 @@ def operands(statement: Statement) -> list[Expression]:
 def rewrite_statement(statement: Statement, rule: Callable[[Expression], Expression]) -> Statement:
     """Applies `rewrite` to each expression, inside an `If` too. Fields that are only named stay."""
     slots = _EXPRESSION_SLOTS.get(type(statement), ())
-    statement = replace(statement, **{slot: rewrite(getattr(statement, slot), rule) for slot in slots})  # type: ignore[arg-type]
+    statement = structs.replace(
+        statement, **{slot: rewrite(getattr(statement, slot), rule) for slot in slots}
+    )
     if isinstance(statement, If):
         then = tuple(rewrite_statement(s, rule) for s in statement.then)
         return If(statement.condition, then, tuple(rewrite_statement(s, rule) for s in statement.otherwise))

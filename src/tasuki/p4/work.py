@@ -11,7 +11,8 @@ import graphlib
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+
+from msgspec import structs
 
 from tasuki.p4.expressions import (
     COMPARISONS,
@@ -52,6 +53,7 @@ from tasuki.p4.statements import (
     WriteRegister,
     operands,
 )
+from tasuki.records import Record
 
 FRAME_BYTES = 1514
 """The packet that is charged for. A longer one can cost more, but only in proportion to its length."""
@@ -75,8 +77,7 @@ _LOW_BITS_SUFFICE = _BITWISE | {"+", "-", "*"}
 _Graph = Mapping[str, Sequence[str]]
 
 
-@dataclass(frozen=True, slots=True)
-class Work:
+class Work(Record, frozen=True):
     """What one place costs. `description` names it for a person, and `names` are its states or its table."""
 
     operations: int
@@ -142,7 +143,7 @@ def _parser_work(program: Program, costs: Mapping[str, int], frame_bytes: int) -
     most = _until_timeout(states.values(), costs)
     most += sum(costs[state.name] for state in program.parser.opening_states)
     if sum(place.operations for place in path) > most:
-        return [replace(max(path, key=lambda place: place.operations), operations=most)]
+        return [structs.replace(max(path, key=lambda place: place.operations), operations=most)]
     return path
 
 
@@ -256,7 +257,7 @@ def _is_acyclic(graph: Mapping[str, Iterable[str]]) -> bool:
 
 
 def _words(bits: int) -> int:
-    return max(1, -(-bits // _WORD_BITS))
+    return 1 if bits <= _WORD_BITS else -(-bits // _WORD_BITS)
 
 
 class _Supply:
@@ -297,6 +298,9 @@ class _Prices:
 
     def __init__(self, program: Program) -> None:
         self._program = program
+        self._bits = {
+            field: program.bits(field) for each in program.headers.values() for field in each.all_fields()
+        }
         self._header_words = {}
         for name, header in program.headers.items():
             self._header_words[name] = 1 + _words(sum(kind.bits for kind in header.fields.values()))
@@ -339,9 +343,9 @@ class _Prices:
         program = self._program
         match step:
             case Assign(target, value):
-                bits = program.bits(target)
-                wanted_bits = MAX_VALUE_BITS if program.type_of(target).saturating else bits
-                return _words(bits) + self._evaluate(value, wanted_bits, action)[0]
+                kind = program.type_of(target)
+                wanted_bits = MAX_VALUE_BITS if kind.saturating else kind.bits
+                return _words(kind.bits) + self._evaluate(value, wanted_bits, action)[0]
             case Extract(header, length):
                 return self.headers([header]) + self.value(length or Const(0))
             case ExtractNext(stack, length):
@@ -368,45 +372,49 @@ class _Prices:
     def _evaluate(self, expression: Expression, wanted_bits: int, action: Action | None) -> tuple[int, int]:
         """(operations, width of the result), where only so many of its low bits are of use."""
         search = 0
-        match expression:
-            case Op():
-                return self._apply(expression, wanted_bits, action)
-            case Field():
-                bits = self._program.bits(expression)
-            case Const(value):
-                bits = value.bit_length()
-            case Param(index) if action:
-                bits = action.parameters[index].bits
-            case Lookahead():
-                bits = expression.bits
-            case LastField(stack, name) if elements := self._program.stacks[stack]:
-                bits, search = self._program.bits(Field(elements[0], name)), len(elements)
-            case _:
-                bits = _WORD_BITS
-        bits = min(bits, wanted_bits)
+        if type(expression) is Op:
+            return self._apply(expression, wanted_bits, action)
+        if type(expression) is Field:
+            bits = self._bits[expression]
+        elif type(expression) is Const:
+            bits = expression.value.bit_length()
+        elif isinstance(expression, Param) and action:
+            bits = action.parameters[expression.index].bits
+        elif isinstance(expression, Lookahead):
+            bits = expression.bits
+        elif isinstance(expression, LastField) and (elements := self._program.stacks[expression.stack]):
+            bits, search = self._bits[Field(elements[0], expression.name)], len(elements)
+        else:
+            bits = _WORD_BITS
+        if bits > wanted_bits:
+            bits = wanted_bits
         return search + _words(bits), bits
 
     def _apply(self, applied: Op, wanted_bits: int, action: Action | None) -> tuple[int, int]:
         operator, last = applied.operator, applied.operands[-1]
-        if operator == "&" and isinstance(last, Const) and last.value >= 0:
+        if operator == "&" and type(last) is Const and last.value >= 0:
             wanted_bits = min(wanted_bits, last.value.bit_length())
         operand_bits = wanted_bits if operator in _LOW_BITS_SUFFICE else MAX_VALUE_BITS
-        costs, widths = zip(*(self._evaluate(o, operand_bits, action) for o in applied.operands), strict=True)
+        operations, widths = 0, []
+        for operand in applied.operands:
+            cost, width = self._evaluate(operand, operand_bits, action)
+            operations += cost
+            widths.append(width)
         bits = min(wanted_bits, _result_bits(applied, widths))
         words = _words(max(bits, *widths))
-        if _runs_in_software(applied, words):
+        if operator not in _BITWISE and _runs_in_software(applied, words):
             # For each word of the result, software works out the whole expression.
             parts = sum(1 for _ in walk(applied))
-            return sum(costs) + _words(bits) * parts * (_SOFTWARE_CALL + words * words), bits
+            return operations + _words(bits) * parts * (_SOFTWARE_CALL + words * words), bits
         # Each word of a sum needs the carry of all those below it.
-        return sum(costs) + (words * words if operator in ("+", "-") else words), bits
+        return operations + (words * words if operator in ("+", "-") else words), bits
 
 
 def _runs_in_software(applied: Op, words: int) -> bool:
     """`words` is the width of its widest operand or of its result."""
     operator = applied.operator
     by_a_constant = operator in _SHIFTS_AND_CASTS and isinstance(applied.operands[-1], Const)
-    if operator in _BITWISE or by_a_constant:
+    if by_a_constant:
         return False
     if operator in ("/", "%") or words > _WIDEST_HARDWARE_WORDS:
         return True

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.p4.bmv2.code_writer import CodeWriter, Json, condition, data, hash_of, padded
+from tasuki.p4.bmv2.code_writer import CodeWriter, Json, as_json, hash_of, padded
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.entries import Call, Entry, Match, Range
 from tasuki.p4.expressions import Field, Lookahead
@@ -18,6 +18,7 @@ from tasuki.p4.program import (
     Conditional,
     Header,
     Key,
+    Parameter,
     ParserState,
     Pipeline,
     Program,
@@ -41,7 +42,7 @@ class _Writer:
     def __init__(self, program: Program) -> None:
         self._program = program
         self._code = CodeWriter(program)
-        self._actions: dict[bytes, tuple[int, Json]] = {}
+        self._actions: dict[tuple[str, tuple[Parameter, ...], str], int] = {}
         self._tables: list[Table] = []
 
     def document(self) -> Json:
@@ -63,7 +64,7 @@ class _Writer:
             "calculations": _numbered(self._code.calculations()),
             **({"learn_lists": learn_lists} if learn_lists else {}),
             "checksums": checksums,
-            "actions": _numbered(action for _, action in self._actions.values()),
+            "actions": [_action(number, *parts) for parts, number in self._actions.items()],
             "pipelines": _numbered(pipelines),
         }
 
@@ -77,8 +78,8 @@ class _Writer:
             transitions.append({"type": "hexstr", "value": value, "mask": mask, "next_state": case.next})
         return {
             "name": state.name,
-            "parser_ops": [self._code.parser_step(step) for step in state.steps],
-            "transition_key": [data(key) for key in state.keys],
+            "parser_ops": [as_json(self._code.parser_step(step)) for step in state.steps],
+            "transition_key": [as_json(self._code.data(key)) for key in state.keys],
             "transitions": [
                 *transitions,
                 {"type": "default", "value": None, "mask": None, "next_state": state.default},
@@ -104,7 +105,7 @@ class _Writer:
         conditionals = (
             {
                 "name": c.name,
-                "expression": condition(c.condition),
+                "expression": as_json(self._code.condition(c.condition)),
                 "true_next": c.true_next,
                 "false_next": c.false_next,
             }
@@ -169,14 +170,8 @@ class _Writer:
         """Tables that hold equal actions share one definition."""
         ids = {}
         for action in table.actions:
-            written = {
-                "name": action.name,
-                "runtime_data": [{"name": p.name, "bitwidth": p.bits} for p in action.parameters],
-                "primitives": self._code.body(action.body),
-            }
-            ids[action.name], _ = self._actions.setdefault(
-                msgspec.json.encode(written), (len(self._actions), written)
-            )
+            parts = action.name, action.parameters, ",".join(self._code.body(action.body))
+            ids[action.name] = self._actions.setdefault(parts, len(self._actions))
         return ids
 
     def _const_key(self, key: Key) -> Key:
@@ -202,7 +197,7 @@ class _Writer:
                 "target": checksum.target,
                 "type": "generic",
                 "calculation": self._code.calculation_name(checksum.calculation),
-                "if_cond": condition(checksum.condition),
+                "if_cond": as_json(self._code.condition(checksum.condition)),
                 "verify": checksum.verify,
                 "update": checksum.update,
             }
@@ -226,6 +221,11 @@ class _Writer:
             m | {"type": "bytes", "rate_count": 2} for m in (*written["meter"], *direct_meters.values())
         ]
         return {f"{kind}_arrays": _numbered(arrays) for kind, arrays in written.items()}
+
+
+def _action(number: int, name: str, parameters: Iterable[Parameter], primitives: str) -> Json:
+    declared = [{"name": each.name, "bitwidth": each.bits} for each in parameters]
+    return {"id": number, "name": name, "runtime_data": declared, "primitives": as_json(f"[{primitives}]")}
 
 
 def _declare_headers(program: Program) -> Json:

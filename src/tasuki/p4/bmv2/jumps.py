@@ -10,7 +10,7 @@ from graphlib import CycleError, TopologicalSorter
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2.operands import Scope
-from tasuki.p4.bmv2.primitives import Body, parameters_of, read_primitive
+from tasuki.p4.bmv2.primitives import Body, parameters_of, plain_assignment, read_primitive
 from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.expressions import Const, Expression, Field, Op, fields_in, rewrite
 from tasuki.p4.faults import Place
@@ -19,6 +19,7 @@ from tasuki.p4.limits import MAX_IF_DEPTH, MAX_UNROLLED_STEPS
 from tasuki.p4.program import STANDARD_METADATA
 from tasuki.p4.statements import Assign, If, Statement, flatten
 
+_JUMPS = ("_jump", "_jump_if_zero")
 _Known = frozenset[tuple[Field, int]]
 _Visit = tuple[int, _Known]  # a position, with the loop counters' values on reaching it
 
@@ -35,6 +36,8 @@ class _Step:
 
 
 def read_body(primitives: Sequence[Operand], scope: Scope) -> Body:
+    if not any(primitive.op in _JUMPS for primitive in primitives):
+        return _straight_body(primitives, scope)
     steps = []
     for position, primitive in enumerate(primitives):
         with Place("primitive", position):
@@ -46,9 +49,23 @@ def read_body(primitives: Sequence[Operand], scope: Scope) -> Body:
     return _Structurer(steps, scope).between(0, len(steps), 0)
 
 
+def _straight_body(primitives: Sequence[Operand], scope: Scope) -> Body:
+    body: list[Statement] = []
+    for position, primitive in enumerate(primitives):
+        try:
+            if assignment := plain_assignment(primitive, scope):
+                body.append(assignment)
+            else:
+                body += read_primitive(primitive, scope)
+        except InputError:
+            with Place("primitive", position):
+                raise
+    return tuple(body)
+
+
 def _step(raw: Operand, position: int, end: int, scope: Scope) -> _Step:
     before = scope.parts - 1
-    if raw.op not in ("_jump", "_jump_if_zero"):
+    if raw.op not in _JUMPS:
         body = read_primitive(raw, scope)
         return _Step(scope.parts - before, position + 1, position + 1, body)
     *test, last = map(scope.expression, parameters_of(raw, 1 if raw.op == "_jump" else 2))

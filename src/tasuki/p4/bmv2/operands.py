@@ -40,6 +40,7 @@ from tasuki.p4.statements import Calculation, Literal, Statement
 T = TypeVar("T")
 R = TypeVar("R")
 _BINARY: dict[str, Operator] = {o: o for o in typing.get_args(Operator) if o not in ("~", "not", "?")}
+_ON_NUMBERS = _BINARY.keys() - {"==", "!="}
 _DEREFERENCE = ("dereference_header_stack", "dereference_stack")
 
 
@@ -149,26 +150,30 @@ class Scope:
     def expression(self, raw: Operand | int | None, depth: int = 0) -> Expression:
         raw = unwrap(raw)
         self.parts += 1
-        if raw.op:
+        if name := raw.op:
             if depth > MAX_EXPRESSION_DEPTH:
                 raise InputError(f"an expression is nested more than {MAX_EXPRESSION_DEPTH} deep")
+            if name in _ON_NUMBERS and raw.left:
+                operands = self.expression(raw.left, depth + 1), self.expression(raw.right, depth + 1)
+                return Op(_BINARY[name], operands)
             return self._operation(raw, depth + 1)
-        match raw.type, raw.value:
-            case "hexstr", str(text):
-                if text not in self._constants:
-                    self._constants[text] = Const(hexadecimal(text))
-                return self._constants[text]
-            case "field", value:
-                return self.field(value)
+        kind, value = raw.type, raw.value
+        if kind == "field":
+            return self.field(value)
+        if kind == "hexstr" and isinstance(value, str):
+            if value not in self._constants:
+                self._constants[value] = Const(hexadecimal(value))
+            return self._constants[value]
+        match kind, value:
             case (("runtime_data" | "local"), int(index)) if 0 <= index < self.parameter_count:
                 return Param(int(index))
             case "bool", bool(truth):
                 return Const(int(truth))
-            case "stack_field", value:
+            case "stack_field", _:
                 return self.last_field(value)
             case (("register" | "header_union" | "header_union_stack" | "lookahead"), _):
-                raise UnsupportedError(f"an operand of type {raw.type} is not supported in an expression")
-        raise InputError(f"{shown(raw.value)} of type {shown(raw.type)} is not a value here")
+                raise UnsupportedError(f"an operand of type {kind} is not supported in an expression")
+        raise InputError(f"{shown(value)} of type {shown(kind)} is not a value here")
 
     def last_field(self, value: object) -> LastField:
         stack, name = _pair(value, str, "a stack and a field")
@@ -261,7 +266,7 @@ def unwrap(raw: Operand | int | None) -> Operand:
     """p4c wraps an operation in one or two layers of type "expression"."""
     if not isinstance(raw, Operand):
         raise InputError(f"an operand is missing: found {shown(raw)}")
-    while raw.type == "expression" and isinstance(raw.value, Operand):
+    while raw.type == "expression" and type(raw.value) is Operand:
         raw = raw.value
     return raw
 
@@ -281,7 +286,7 @@ def _of_type(raw: Operand | int | None, expected: str) -> Operand:
 
 
 def _pair(value: object, kind: type[T], meaning: str) -> tuple[T, T]:
-    if isinstance(value, list | tuple) and len(value) == 2:
+    if isinstance(value, (list, tuple)) and len(value) == 2:
         first, second = value
         if isinstance(first, kind) and isinstance(second, kind):
             return first, second

@@ -120,6 +120,8 @@ class PipelineReader:
         )
         if table.selector and (raw.entries or table.const_default):
             raise InputError("a table with a selector can have neither const entries nor a const default")
+        if not raw.entries:
+            return table
         rows = self._own_rows(raw.entries, table, actions)
         return (
             _with_initial_rows(table, rows, raw.initial_entries)
@@ -280,8 +282,11 @@ def in_program_order(start: str | None, nodes: Mapping[str, Node]) -> dict[str, 
     while path:
         name = next(reversed(path))
         if path[name]:
-            with Place("after", name):
+            try:
                 enter(path[name].pop())
+            except InputError:
+                with Place("after", name):
+                    raise
         else:
             finished[name] = nodes[path.popitem()[0]]
     return dict(reversed(finished.items()))

@@ -55,6 +55,19 @@ def read_primitive(raw: Operand, scope: Scope) -> Body:
     return body
 
 
+def plain_assignment(raw: Operand, scope: Scope) -> Assign | None:
+    """Read a primitive if it gives a value to a named field of fixed width, as nearly all do."""
+    if raw.op != "assign" or len(raw.parameters) != 2:
+        return None
+    target, value = raw.parameters
+    if type(target) is not Operand or target.type != "field" or target.op:
+        return None
+    field = scope.field(target.value)
+    if field.name == VALID or scope.headers[field.header].fields[field.name].varbit:
+        return None
+    return Assign(field, scope.expression(value))
+
+
 def parameters_of(raw: Operand, count: int) -> Parameters:
     if len(raw.parameters) != count:
         raise InputError(f"{raw.op} takes {count} parameters, and has {len(raw.parameters)}")

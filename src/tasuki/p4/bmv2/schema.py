@@ -11,7 +11,7 @@ Bits = Annotated[int, Meta(ge=0, le=MAX_FIELD_BITS)]
 Size = Annotated[int, Meta(ge=0, le=MAX_SIZE)]
 
 
-class Operand(Struct):
+class Operand(Struct, gc=False):
     """A typed value, an operation or a primitive's call: the format nests all three in one another."""
 
     type: str = ""

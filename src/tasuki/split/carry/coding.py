@@ -1,12 +1,10 @@
 """How few bits a value can cross in."""
 
-from dataclasses import dataclass
-
+from tasuki.records import Record
 from tasuki.split.dataflow import Demand, Facts, Term, Use, all_bits
 
 
-@dataclass(frozen=True, slots=True)
-class Coding:
+class Coding(Record, frozen=True):
     """What crosses is the `sent` bits of the value or, where there are `codes`, of its position in them.
 
     `cases` are as `Demand` gives them.
@@ -35,7 +33,7 @@ def coding_of(term: Term, demand: Demand, *, narrow: bool) -> Coding:
     use, cases = demand.uses[term], demand.cases(term)
     if not narrow and use.term.ones > 0:
         whole = all_bits(use.term.ones.bit_length())
-        return Coding(use._replace(bits=whole), cases, whole)
+        return Coding(Use(term, whole, use.care), cases, whole)
     if use.term.choices:
         codes = tuple(sorted({choice & use.bits for choice in use.term.choices}))
         if (bits := (len(codes) - 1).bit_length()) < use.bits.bit_count():

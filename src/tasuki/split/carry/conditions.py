@@ -7,9 +7,9 @@ others. Both ends run the same circuit on the same bits, so they always agree.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
 from typing import Literal
 
+from tasuki.records import Record
 from tasuki.split.dataflow import NO_FACTS, Facts, Term, in_order
 
 _FEW_GATES = 16
@@ -18,8 +18,7 @@ _MOST_GATES = 48
 """Every packet pays for a condition in time, so one that is larger than this is taken to hold."""
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Condition:
+class Condition(Record, frozen=True, eq=False):
     """A test of whether `subject` is among `values`, or a gate. `all` of nothing always holds."""
 
     number: int

@@ -3,6 +3,8 @@
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
+from msgspec import structs
+
 from tasuki.split.carry.abstraction import Abstraction
 from tasuki.split.carry.coding import coding_of
 from tasuki.split.carry.layout import Layout, Planner
@@ -44,7 +46,7 @@ class _Cutter:
             _check_sources((uses.keys() - earlier) & self._abstraction.writer.keys(), units)
             for use in (use for use in uses.values() if use.term.kind == "parsed"):
                 for care in demand.cases(use.term):
-                    self._still_read.add(self._frame.occupied(use._replace(care=care)))
+                    self._still_read.add(self._frame.occupied(Use(use.term, use.bits, care)))
             incoming = self._layout(earlier & uses.keys(), demand, k, outgoing) if k else Layout()
             parts.append(Part(units, uses, incoming, outgoing))
             outgoing = incoming
@@ -55,7 +57,9 @@ class _Cutter:
         return tuple(
             unit
             if self._first_segment[i] == k
-            else replace(unit, table=replace(unit.table, direct_counter=None, has_idle_timeouts=False))
+            else structs.replace(
+                unit, table=replace(unit.table, direct_counter=None, has_idle_timeouts=False)
+            )
             for i in sorted(self._segments[k])
             if isinstance(unit := self._abstraction.nodes[i], Unit)
         )

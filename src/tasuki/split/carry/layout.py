@@ -12,6 +12,8 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 
+from msgspec import structs
+
 from tasuki import p4
 from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.split.carry.coding import Coding
@@ -113,7 +115,7 @@ class Layout:
 
     def uses(self) -> list[Use]:
         """All that the sender must know."""
-        return [value.use._replace(care=care) for value in self.values for care in value.cases]
+        return [Use(value.term, value.use.bits, care) for value in self.values for care in value.cases]
 
 
 class Planner:
@@ -179,7 +181,7 @@ class Planner:
             for flag in (flags[fact] for fact in (*latest, *known & forwarded)):
                 if not (flag.term.kind == "among" and flag.term.operands[0] in narrow):
                     narrow.setdefault(flag.term, flag)
-        return [replace(value, cases=(validity_facts(value.use.care),)) for value in narrow.values()]
+        return [structs.replace(value, cases=(validity_facts(value.use.care),)) for value in narrow.values()]
 
     def _arranged(
         self,

@@ -9,6 +9,7 @@ from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 
 from tasuki import p4
+from tasuki.records import Record
 from tasuki.split.carry.coding import Coding
 from tasuki.split.dataflow import Dataflow, Demand, Term, Use
 from tasuki.split.parsing import SWITCH_HEADERS, Choice
@@ -16,8 +17,7 @@ from tasuki.split.parsing import SWITCH_HEADERS, Choice
 _LEAST_GAIN = 4
 
 
-@dataclass(frozen=True, slots=True)
-class Slot:
+class Slot(Record, frozen=True):
     """These `bits` of a field. Where the parser has shown them to be `known`, the next one puts that back."""
 
     field: p4.Field

@@ -6,7 +6,9 @@ is cut, a field has one version, as if it had been edited in place.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger

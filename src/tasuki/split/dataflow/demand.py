@@ -1,7 +1,7 @@
 """Which bits of which terms are needed, and in which packets: liveness, a bit at a time."""
 
 import heapq
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable
 
 from tasuki.split.dataflow.model import Use
 from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, all_bits, plain_shift, shifted
@@ -29,8 +29,8 @@ class Demand:
         self.uses: dict[Term, Use] = {}
         self._cares: dict[Term, dict[Facts, None]] = {}
         self._stops_at, self._within = stops_at, within
-        self._pending: list[tuple[int, Term]] = []
-        self._queued: set[Term] = set()
+        self._pending: list[int] = []  # a heap of the negated indices of the queued terms
+        self._queued: dict[int, Term] = {}
         self.add(uses)
         self.settle()
 
@@ -48,62 +48,76 @@ class Demand:
         return tuple(cases) if 0 < len(cases) <= _MOST_CASES else (self.uses[term].care,)
 
     def add(self, uses: Iterable[Use]) -> None:
-        for term, wanted, care in uses:
-            bits = wanted & term.ones
-            if not bits or term.kind == "const" or (self._within is not None and term not in self._within):
-                continue
-            if old := self.uses.get(term):
-                self._cares.setdefault(term, {old.care: None})[care] = None
-                if bits | old.bits == old.bits and old.care <= care:
-                    continue
-                bits, care = bits | old.bits, care & old.care
-            self.uses[term] = Use(term, bits, care)
-            if term.operands and term not in self._queued and not (self._stops_at and self._stops_at(term)):
-                self._queued.add(term)
-                heapq.heappush(self._pending, (-term.index, term))
+        for use in uses:
+            self._want(use.term, use.bits, use.care)
 
     def settle(self, down_to: int = 0) -> None:
         """Makes `uses` complete for the terms whose index is `down_to` or more."""
-        while self._pending and -self._pending[0][0] >= down_to:
-            _, term = heapq.heappop(self._pending)
-            self._queued.remove(term)
-            self.add(operand_uses(self.uses[term]))
+        pending, want = self._pending, self._want
+        while pending and -pending[0] >= down_to:
+            _want_operands(self.uses[self._queued.pop(-heapq.heappop(pending))], want)
+
+    def _want(self, term: Term, bits: int, care: Facts) -> None:
+        if term.kind == "const" or not (bits := bits & term.ones):
+            return
+        if self._within is not None and term not in self._within:
+            return
+        if (old := self.uses.get(term)) is not None:
+            if term in self._cares:
+                self._cares[term][care] = None
+            else:
+                self._cares[term] = {old.care: None, care: None}
+            if bits | old.bits == old.bits and old.care <= care:
+                return
+            bits, care = bits | old.bits, care & old.care
+        self.uses[term] = Use(term, bits, care)
+        if term.operands and term.index not in self._queued and not (self._stops_at and self._stops_at(term)):
+            self._queued[term.index] = term
+            heapq.heappush(self._pending, -term.index)
 
 
 def needed_operands(use: Use) -> tuple[Term, ...]:
     """The term's operands, less any arm of a selection that is never taken where the term is wanted."""
-    term, _, care = use
+    term, care = use.term, use.care
     if term.kind != "?":
         return term.operands
     fact, then, otherwise = term.operands
     if fact not in care and fact.opposite not in care:
         return term.operands
     arms = ((then, fact.opposite in care), (otherwise, fact in care))
-    return fact, *(arm for arm, is_ruled_out in arms if arm.kind == "const" or not is_ruled_out)
+    return fact, *[arm for arm, is_ruled_out in arms if arm.kind == "const" or not is_ruled_out]
 
 
-def operand_uses(use: Use) -> Iterator[Use]:
-    term, bits, care = use
-    first, last = term.operands[0], term.operands[-1]
-    match term.kind:
-        case "?" if first in care or first.opposite in care:
-            yield Use(first, care=care)
-            yield from (Use(arm, bits, care) for arm in needed_operands(use)[1:])
-        case "?":
-            yield Use(first, care=care)
-            yield Use(term.operands[1], bits, care | first.support)
-            yield Use(last, bits, care | first.opposite.support if first.opposite else care)
-        case "and":
-            yield Use(first, care=care)
-            yield Use(last, care=care | first.support)
-        case "&":
-            yield Use(first, bits & last.ones, care)
-            yield Use(last, bits & first.ones, care)
-        case "|" | "^" | "~":
-            yield from (Use(operand, bits, care) for operand in term.operands)
-        case "+" | "-" | "*" if bits >= 0:
-            yield from (Use(operand, all_bits(bits.bit_length()), care) for operand in term.operands)
-        case "<<" | ">>" if (left := plain_shift(term.kind, term.operands)) is not None:
-            yield Use(first, shifted(bits, -left), care)
-        case _:
-            yield from (Use(operand, UNBOUNDED, care) for operand in term.operands)
+def operand_uses(use: Use) -> list[Use]:
+    uses: list[Use] = []
+    _want_operands(use, lambda term, bits, care: uses.append(Use(term, bits, care)))
+    return uses
+
+
+def _want_operands(use: Use, want: Callable[[Term, int, Facts], None]) -> None:
+    """Call `want` with each operand that the use needs, its bits, and the packets that it is needed in."""
+    bits, care, kind, operands = use.bits, use.care, use.term.kind, use.term.operands
+    first, last = operands[0], operands[-1]
+    if kind == "&":
+        want(first, bits & last.ones, care)
+        want(last, bits & first.ones, care)
+    elif kind == "?":
+        want(first, UNBOUNDED, care)
+        if first in care or first.opposite in care:
+            for arm in needed_operands(use)[1:]:
+                want(arm, bits, care)
+            return
+        if operands[1].kind != "const":
+            want(operands[1], bits, care | first.support)
+        if last.kind != "const":
+            want(last, bits, care | first.opposite.support if first.opposite else care)
+    elif kind == "and":
+        want(first, UNBOUNDED, care)
+        want(last, UNBOUNDED, care | first.support)
+    elif kind in ("<<", ">>") and (left := plain_shift(kind, operands)) is not None:
+        want(first, shifted(bits, -left), care)
+    else:
+        if kind not in ("|", "^", "~"):
+            bits = all_bits(bits.bit_length()) if kind in ("+", "-", "*") and bits >= 0 else UNBOUNDED
+        for operand in operands:
+            want(operand, bits, care)

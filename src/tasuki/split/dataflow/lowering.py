@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
+from msgspec import structs
+
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger, Results
 from tasuki.split.dataflow.control import Lowering, Written, walk
@@ -81,7 +83,7 @@ def _skipping_dropped(units: Iterable[Unit], port: Term, terms: Terms) -> list[U
     """A dropped packet goes on to the last segment, and what egress computes of it is never seen."""
     forwarded = terms.negate(terms.among(port, [p4.DROP_PORT]))
     return [
-        replace(unit, guard=terms.both(forwarded, unit.guard))
+        structs.replace(unit, guard=terms.both(forwarded, unit.guard))
         if unit.in_egress and unit.has_effects
         else unit
         for unit in units

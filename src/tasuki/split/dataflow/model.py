@@ -5,12 +5,13 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tasuki import p4
+from tasuki.records import Record
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms
 from tasuki.split.parsing import ParserFacts, WireFormat
 
 
-class Use(NamedTuple):
+class Use(Record, frozen=True):
     """Someone needs these `bits` of a term, in the packets in which all of `care` holds."""
 
     term: Term
@@ -26,8 +27,7 @@ class HashInput(NamedTuple):
     valid: Term
 
 
-@dataclass(frozen=True, slots=True)
-class Digest:
+class Digest(Record, frozen=True):
     """A `p4.Calculation` over terms."""
 
     calculation: p4.Calculation
@@ -39,8 +39,7 @@ class Digest:
             yield Use(value, care=care | valid.support)
 
 
-@dataclass(frozen=True, slots=True)
-class Step:
+class Step(Record, frozen=True):
     """A statement that must run inside its table. `statement` gives only its kind, and its array."""
 
     statement: p4.Statement
@@ -51,8 +50,7 @@ class Step:
     otherwise: tuple["Step", ...] = ()
 
 
-@dataclass(frozen=True, slots=True)
-class Unit:
+class Unit(Record, frozen=True):
     """A table that runs where `guard` holds, and writes nothing but its own results, which start as 0.
 
     `bodies` replace its actions' bodies. `branch` is a result that is set on the way out of the table:

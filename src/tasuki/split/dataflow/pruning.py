@@ -1,7 +1,8 @@
 """Removes the work whose results nobody reads, and notes what each unit then reads."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
+
+from msgspec.structs import replace
 
 from tasuki import p4
 from tasuki.split.dataflow.demand import Demand

@@ -1,9 +1,12 @@
 """Turns one table into a unit, and into the terms that it leaves in fields."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import replace
+
+from msgspec import structs
 
 from tasuki import p4
+from tasuki.records import Record
 from tasuki.split.dataflow.actions import EXITED, ActionRun, Fields, Ledger, Results
 from tasuki.split.dataflow.model import Step, Unit
 from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits
@@ -11,8 +14,7 @@ from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits
 _Outcome = tuple[frozenset[tuple[p4.Field, Term]], str | None]
 
 
-@dataclass(frozen=True, slots=True)
-class Applied:
+class Applied(Record, frozen=True):
     """For a packet that reaches the table: what it changes, and where it goes next.
 
     Of `branches`, the first whose fact holds is taken. There is no unit where all of it is glue.
@@ -94,7 +96,7 @@ class _Applying:
         keys = tuple(map(self._at.key, table.keys))
         selector = self._at.digest(table.selector, self._ledger) if table.selector else None
         unit = Unit(self._results.unit, table, False, guard, bodies, results, keys, selector)
-        unit = replace(unit, branch=branch, branch_codes=branch_codes, meter=self._meter)
+        unit = structs.replace(unit, branch=branch, branch_codes=branch_codes, meter=self._meter)
         return Applied(unit, changes, tuple(branches))
 
     def _new_result(self, name: str, ones: int) -> Term:

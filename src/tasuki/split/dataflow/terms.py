@@ -5,8 +5,9 @@ That is what frees tables from the source's order, and lets a cut carry a value'
 """
 
 from collections.abc import Hashable, Iterable
-from dataclasses import dataclass, field
 from typing import Literal
+
+from msgspec import Struct, field
 
 from tasuki import p4
 from tasuki.p4.limits import MAX_FIELD_BITS
@@ -22,8 +23,7 @@ _LARGEST_PLAIN_SHIFT = 1 << 12
 _TESTS = p4.COMPARISONS | p4.CONNECTIVES | {"among"}
 
 
-@dataclass(eq=False, slots=True)
-class Term:
+class Term(Struct, eq=False):
     """A constant, a leaf, or an operator on earlier terms. `among` tests its operand against `values`.
 
     The leaves are a field as the parser leaves it, which every segment can read anew (`parsed`) or

@@ -1,17 +1,17 @@
 """Builds a pipeline from a straight run of glue and guarded tables."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from itertools import count
 
 from tasuki import p4
+from tasuki.records import Record
 from tasuki.split.parsing import PREFIX
 
 Body = tuple[p4.Statement, ...]
 
 
-@dataclass(frozen=True, slots=True)
-class When:
+class When(Record, frozen=True):
     """Glue behind a conditional."""
 
     condition: p4.Expression
@@ -19,26 +19,23 @@ class When:
     otherwise: Body = ()
 
 
-@dataclass(frozen=True, slots=True)
-class Arithmetic:
+class Arithmetic(Record, frozen=True):
     """A statement that is not glue, and so has a table to itself."""
 
     statement: p4.Statement
 
 
-@dataclass(frozen=True, slots=True)
-class Apply:
+class Apply(Record, frozen=True):
     """Where `guard` holds: `before`, the table, and then the glue for its hit or for its action."""
 
     table: p4.Table
     guard: p4.Expression
     before: Sequence["Item"] = ()
     on_hit: Body = ()
-    on_action: Mapping[str, Body] = field(default_factory=dict)
+    on_action: Mapping[str, Body] = {}
 
 
-@dataclass(frozen=True, slots=True)
-class Group:
+class Group(Record, frozen=True):
     """Glue that shares no table with its neighbours, since a table waits for all that it reads."""
 
     items: Sequence["Item"]

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
+from msgspec import structs
+
 from tasuki import p4
 from tasuki.split.dataflow import Dataflow, Digest, HashInput, Step, Unit
 from tasuki.split.emit.control import Apply, Item, When
@@ -39,9 +41,11 @@ class UnitWriter:
             return apply
         branch = values.result(unit.branch)
         if unit.branch_codes is None:
-            return replace(apply, on_hit=(p4.Assign(branch, ONE),))
+            return structs.replace(apply, on_hit=(p4.Assign(branch, ONE),))
         codes = unit.branch_codes.items()
-        return replace(apply, on_action={a: (p4.Assign(branch, p4.Const(n)),) if n else () for a, n in codes})
+        return structs.replace(
+            apply, on_action={a: (p4.Assign(branch, p4.Const(n)),) if n else () for a, n in codes}
+        )
 
     def _statements(self, steps: Iterable[Step]) -> Iterator[p4.Statement]:
         for step in steps:

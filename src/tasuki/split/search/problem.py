@@ -7,6 +7,7 @@ values that are live across it. Units and values are referred to by their index.
 from dataclasses import dataclass
 
 from tasuki.fabric import ArrayNeed
+from tasuki.records import Record
 
 EVERY_CLASS = -1
 
@@ -36,8 +37,7 @@ class Unit:
     repeatable: bool = False
 
 
-@dataclass(frozen=True, slots=True)
-class Value:
+class Value(Record, frozen=True):
     """Bits that cross every cut between their writer's latest run and a reader, counted once.
 
     With no `writers` the value is there from the start. It counts only in the classes of packet whose bits

@@ -1,12 +1,12 @@
 """Expressions whose fields have been given slots, each with a bound on its size."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from tasuki.emulator.engine.memory import WORD_BITS
 from tasuki.p4 import COMPARISONS, CONNECTIVES, Operator, apply_operator
 from tasuki.p4.limits import MAX_VALUE_BITS
+from tasuki.records import Record
 
 
 class Piece(NamedTuple):
@@ -18,8 +18,7 @@ class Piece(NamedTuple):
     alone: bool
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Stored:
+class Stored(Record, frozen=True, eq=False):
     """A field's bits as an unsigned number, least significant piece first."""
 
     pieces: tuple[Piece, ...]
@@ -40,8 +39,7 @@ class Stored:
             position += piece.bits
 
 
-@dataclass(frozen=True, slots=True)
-class Number:
+class Number(Record, frozen=True):
     value: int
 
     @property
@@ -53,8 +51,7 @@ class Number:
         return self.value < 0
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Applied:
+class Applied(Record, frozen=True, eq=False):
     """The result is below 2**bits. It is at least 0, or at least -2**bits if `signed`."""
 
     operator: Operator
