@@ -21,8 +21,11 @@ the final counts of a *source*, which is a rack or a switch that makes copies.
 **A wrong guess.** Giving a switch up looked like a cause of its own. It only closes the generation while the far side of a partition still uses it.
 
 **What it costs.** `count_gaps` now rises for every crash of a rack, even an idle one, since nobody knows what its hosts sent. The counts of a deployment that makes
-copies stay old for as long as one of its copiers is silent. After a crash, `entered` is raised only as far as `delivered` and the drops with a reason prove,
+copies stay old for as long as one of its copiers is silent and not given up. After a crash, `entered` is raised only as far as `delivered` and the drops with a reason prove,
 so earlier losses make that bound looser.
 
 **The judge.** The simulator holds `entered`, `replicated` and `delivered` to the truth wherever `count_gaps` is 0, and never lets them exceed it.
-A gap needs a killed rack or copier of that deployment. The scenarios are in `tests/rollout/test_unheard_copiers.py`.
+A gap needs a rack or copier of that deployment that was killed or given up. The scenarios are in `tests/rollout/test_unheard_copiers.py`.
+
+**The check.** The eight seeds pass at their own commits with the change applied. Of `--registers` seeds 3,000,000 to 3,001,499 at 4b876728, none had a wrong count.
+One failed, as it does without the change: in 3001494 both holders of a register were killed in turn, and the loss of its writes was reported.

@@ -94,10 +94,22 @@ def busy_neighbour(world: CopyingWorld, name: str, copier: str) -> str:
     return max(sender for path in paths for sender, receiver in pairwise(path) if receiver == copier)
 
 
-def check_that_all_losses_are_counted(world: CopyingWorld, name: str) -> None:
+def give_up_the_silent_switches(world: CopyingWorld) -> None:
+    run(world, 3, is_idle=True)
+    for _ in range(round(world.policy.give_up_a_holder_after_s)):
+        world.now_s += 1
+        run(world, world.tick_s, is_idle=True)
+    switches = tuple(sorted(world.out_of_reach & world.fabric.switches.keys()))
+    for switch in switches:
+        world.give_up(switch)
+    world.change(intent.request_maintenance, "m", switches, "operator", allow_drops=True)
+    run(world, 3, is_idle=True)
+
+
+def check_that_all_losses_are_counted(world: CopyingWorld, name: str, *, gaps: int = 0) -> None:
     world.check_accounts()
     assert not all(packet.delivered for packet in world.promises.packets)
-    assert not totals(world, name).count_gaps
+    assert totals(world, name).count_gaps == gaps
 
 
 @pytest.mark.parametrize("seed", [0, 2, 3])  # With seed 1 no packet is on the link when it is cut.
@@ -120,18 +132,10 @@ def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile():
     world.out_of_reach |= side
     world.note_failure()
     world.wiring.cut |= {frozenset((a, b)) for a in side for b in world.fabric.neighbours[a] if b not in side}
-    run(world, 3, is_idle=True)
-    for _ in range(round(world.policy.give_up_a_holder_after_s)):
-        world.now_s += 1
-        run(world, world.tick_s, is_idle=True)
-    switches = tuple(sorted(world.out_of_reach & world.fabric.switches.keys()))
-    for switch in switches:
-        world.give_up(switch)
-    world.change(intent.request_maintenance, "m", switches, "operator", allow_drops=True)
-    run(world, 3, is_idle=True)
+    give_up_the_silent_switches(world)
     cut_a_busy_link(world, copier, neighbour)
     heal(world)
-    check_that_all_losses_are_counted(world, name)
+    check_that_all_losses_are_counted(world, name, gaps=1)
 
 
 @pytest.mark.parametrize("does_crash", [False, True], ids=["it returns", "it crashes"])
@@ -172,3 +176,12 @@ def test_a_crash_leaves_one_gap_and_counts_that_add_up_with_none_too_high(seed, 
     assert 0 <= -inside(counts) <= counts["switch_failure"]
     assert totals(world, name).count_gaps == 1
     assert len(crashing) == 2 or not counts["entered_or_replicated"]
+
+
+def test_counts_have_a_gap_and_are_fresh_again_once_a_silent_copier_is_given_up():
+    world, name, copier = world_with_a_copier(0, copies=2)
+    world.out_of_reach.add(copier)
+    give_up_the_silent_switches(world)
+    run(world, 3)  # Idle racks have not reported since the clock was moved on.
+    assert counts_age_s(world.leader.situation(world.now_s).counted, name, world.now_s) < 5
+    assert totals(world, name).count_gaps == 1

@@ -342,6 +342,11 @@ class World:
             self.promises.stored[version.deployment].setdefault(
                 version.number, self.documents[version.document][1]
             )
+        if (
+            off := state.given_up()
+        ):  # By the operator's word they have crashed, with racks that have no others.
+            racks = (name for name, rack in self.fabric.endpoints.items() if off.issuperset(rack.switches))
+            self.promises.crashed.update(off, racks)
         self.promises.check_stored(state, self.fabric.metadata_budget_bytes)
         self.promises.note_leave_to_drop(state)
         if not self.nodes_failed:

@@ -15,6 +15,7 @@ from dataclasses import replace
 
 from tasuki.forwarding.node import ENTERED_OR_REPLICATED
 from tasuki.rollout import accounts
+from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.losses import neighbours_in
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import AwaitedCounts, Generation, Stage, State, Tally, Totals, Unsettled
@@ -54,7 +55,9 @@ def advance(situation: Situation, deployment: str) -> None:
                 crashed.add(node)
         elif not situation.up(node) or counts.generation in situation.observed.reports[node].generations:
             awaited[node] = counts
-    if awaited != totals.unsettled.awaited:
+            if counts.is_source and is_given_up(situation, node):
+                crashed.add(node)  # It stays awaited too, since the operator may be wrong.
+    if awaited != totals.unsettled.awaited or not crashed <= totals.unsettled.crashed:
         _store(situation, deployment, replace(totals.unsettled, awaited=awaited), crashed=crashed)
     if not awaited and all(_has_sound_balance(situation, each) for each in state.generations_of(deployment)):
         _settle(situation, deployment, totals.unsettled.crashed | crashed)
