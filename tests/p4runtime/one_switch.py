@@ -166,7 +166,28 @@ class Comparison:
             self._stay_near_the_last_file(version)
         self.history.append(f"edit {version} keeps={keeps}")
         keys = self._keys_of(version) | ({} if keeps is None else {"keep_entries": keeps})
+        self._refuse_by_a_test(Change(self.model.latest, version, keeps), keys)
         self._change(Change(self.model.latest, version, keeps), lambda: submit(self.switch, **keys))
+
+    def _refuse_by_a_test(self, change: Change, keys: dict) -> None:
+        """Send every other edit first with tests, of which the model says that only the last fails."""
+        if len(self.model.versions) % 2:
+            return
+        change = copy.deepcopy(change)
+        try:
+            change.make()
+        except RefusedError:
+            return
+        routes = [(a, b, change.version.route_for(a, b)) for a in range(4) for b in (0, SOME_B)]
+        tests = [
+            {"port": 1, "in": samples.frame(a=a, b=b).hex(), "out_port": 2, "fields": {"h.out": route}}
+            for a, b, route in [*routes, (0, 0, 1 << 32)]
+        ]
+        with pytest.raises(api.RefusedError) as refused:
+            submit(self.switch, **keys, tests=tests)
+        [reason] = refused.value.reasons
+        assert (reason.code, reason.message.split(":")[0]) == ("test_failed", f"Test {len(tests)}"), reason
+        self.compare()
 
     def commit(self) -> None:
         """Set the pipeline as a controller does, which also ends a pause."""
