@@ -1,12 +1,18 @@
 """A replay counts exactly the packets that an edit changes, and finds each cause."""
 
+import json
+import mmap
 from functools import partial
+from pathlib import Path
+
+import pytest
 
 from tasuki import trial
 from tasuki.emulator.engine import Cells, Segment
 from tasuki.emulator.engine.sandbox import cells_of
 from tasuki.forwarding.pages import RegisterCopy, Shape
 from tests.trial.firewall import (
+    EXAMPLES,
     REPLY,
     REQUEST,
     SSH,
@@ -86,3 +92,20 @@ def test_a_version_takes_up_registers_as_a_switch_would():
     cells.take_up(shape, presets)
     assert copy.nonzero() == cells.nonzero() == {1: 1, 2: 8}
     assert cells_of("r", RegisterCopy.taken_up(pages, shape, None)).nonzero() == {1: 1, 2: 9}
+
+
+@pytest.mark.parametrize("name", ["balancer", "firewall", "telemetry"])
+def test_a_sandbox_runs_as_a_switch_does_and_reserves_no_room_for_writes(name):
+    """A worker may map 8 GiB in all, and a switch maps 64 MiB for each direct counter."""
+
+    def mapped_bytes() -> int:
+        return int(Path("/proc/self/statm").read_text().split()[5]) * mmap.PAGESIZE
+
+    version = unsplit(example(f"deployments/{name}.json"))
+    segment = Segment(version.program)
+    bank, before_bytes = segment.load_bank(version.entries), mapped_bytes()
+    sandbox = segment.sandbox(bank, {})
+    assert mapped_bytes() - before_bytes < 32 << 20
+    for packet in json.loads((EXAMPLES / f"vectors/{name}.json").read_text())["packets"]:
+        expected = [(packet["out_port"], bytes.fromhex(packet["out"]))] if packet["out"] else []
+        assert sandbox.process_copies(packet["port"], bytes.fromhex(packet["in"]), 0) == expected

@@ -20,10 +20,10 @@ class RowCounters:
 
     NO_SLOT = (1 << 64) - 1
 
-    def __init__(self, cells: Iterable[int], *, remembers: bool = True) -> None:
+    def __init__(self, cells: Iterable[int], *, remembers: bool = True, takes_writes: bool = True) -> None:
         self.remembers = remembers
         self._cells = array("Q", cells)
-        self.values = zeroed(2 * (len(self._cells) + _SLOTS_FOR_WRITES))
+        self.values = zeroed(2 * (len(self._cells) + (_SLOTS_FOR_WRITES if takes_writes else 1)))
         self._words = memoryview(self.values).cast("Q")
         self._bank_rows = len(self._cells)
         self._slots: dict[int, int] | None = None

@@ -65,17 +65,25 @@ class Replica:
     """`words` and `counters` are what its runners' machines are to be given."""
 
     def __init__(
-        self, bank: Bank, formats: Sequence[RowFormat], exclusive: Exclusive = contextlib.nullcontext
+        self,
+        bank: Bank,
+        formats: Sequence[RowFormat],
+        exclusive: Exclusive = contextlib.nullcontext,
+        *,
+        takes_writes: bool = True,
     ) -> None:
+        """One that `takes_writes` reserves addresses for them: gigabytes, in a program of many tables."""
         self.bank = bank
         self.through = self.floor = 0
         forgetful = {each.name for each in formats if each.counts_only_hits}
         self.counters = {
-            name: RowCounters(cells, remembers=name not in forgetful) for name, cells in bank.cells.items()
+            name: RowCounters(cells, remembers=name not in forgetful, takes_writes=takes_writes)
+            for name, cells in bank.cells.items()
         }
         self._formats = {each.name: (number, each) for number, each in enumerate(formats)}
         self._exclusive = exclusive
-        self._call_lists = _CallLists(bank) if any(each.has_selector for each in formats) else None
+        has_selectors = any(each.has_selector for each in formats)
+        self._call_lists = _CallLists(bank) if takes_writes and has_selectors else None
         self.words = self._call_lists.words if self._call_lists else bank.words
         self._written: dict[str, Rows] = {}
         self._written_bucket_cells: dict[str, dict[int, int]] = {}

@@ -288,4 +288,5 @@ class Segment(RunningSegment):
     def sandbox(self, bank: Bank, registers: Mapping[str, RegisterCopy]) -> Sandbox:
         """Every sandbox draws the same random numbers, so that two versions can be compared."""
         cells = {name: cells_of(name, copy) for name, copy in registers.items()}
-        return Sandbox(self.bind(bank, cells, seed=1).machine, cells)
+        replica = Replica(bank, self.image.formats, takes_writes=False)
+        return Sandbox(self.bind(replica, cells, seed=1).machine, cells)
