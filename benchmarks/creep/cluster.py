@@ -17,7 +17,7 @@ from multiprocessing.reduction import ForkingPickler
 
 from benchmarks.creep.nodes import InstantNodes
 from tasuki.control import ledger
-from tasuki.control.mirrors import Mirror, Sent
+from tasuki.control.mirrors import Changes, Mirror, Sent, Update
 from tasuki.control.workers import MOST_ROUTERS
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.forwarding import NodeConfig, NodeReport
@@ -33,6 +33,7 @@ from tasuki.rollout import (
     Receipt,
     Reconciler,
     RouteBatch,
+    RouteJob,
     Situation,
     SituationJob,
     State,
@@ -208,12 +209,9 @@ class Cluster:
     def _work(self, kind: str, job: reconciler.Job) -> tuple[object, float]:
         worker = self._take_worker(kind)
         with self._as_leader():
-            is_mirrored = isinstance(job, SituationJob)
-            request = ForkingPickler.dumps(
-                (worker.sent.update_to(job.outline), job.work) if is_mirrored else job
-            )
-        began_s, sent = time.thread_time(), pickle.loads(request)
-        outcome = sent[1](worker.mirror.after(sent[0])) if is_mirrored else sent.run(self.network)
+            request = ForkingPickler.dumps(_request_for(job, worker.sent))
+        began_s = time.thread_time()
+        outcome = pickle.loads(request)(worker.mirror, self.network)
         reply, took_s = ForkingPickler.dumps(outcome), time.thread_time() - began_s
         self.spent_s[kind] += took_s
         self.counts[f"jobs of {kind}"] += 1
@@ -228,3 +226,24 @@ class Cluster:
         if len(pool) < MOST_ROUTERS:
             pool.append(_Worker(Mirror(self.network)))
         return min(pool, key=lambda each: each.free_s)
+
+
+def _request_for(job: reconciler.Job, sent: Sent) -> Callable[[Mirror, Network], object]:
+    match job:
+        case SituationJob(outline, work):
+            return partial(_work_on, sent.update_to(outline), work)
+        case RouteBatch(charges, jobs):
+            return partial(_route, sent.update_charges_to(charges), jobs)
+    return partial(_run, job)
+
+
+def _work_on(update: Update, work: Callable[[Situation], object], mirror: Mirror, _: Network) -> object:
+    return work(mirror.after(update))
+
+
+def _route(changes: Changes, jobs: tuple[RouteJob, ...], mirror: Mirror, network: Network) -> object:
+    return RouteBatch(mirror.charges_after(changes), jobs).run(network)
+
+
+def _run(job: reconciler.Job, _: Mirror, network: Network) -> object:
+    return job.run(network)

@@ -11,6 +11,7 @@ import msgspec
 
 from tasuki.rollout import TABLES, State
 from tasuki.rollout.hardware.records import Machine, Topology
+from tasuki.rollout.indexed import differences
 from tasuki.rollout.state import Tally
 
 _SERIAL = "serial"
@@ -56,11 +57,10 @@ def load_state(stored: Mapping[str, bytes]) -> State:
 def changes(before: State, after: State) -> dict[str, bytes | None]:
     found: dict[str, bytes | None] = {_SERIAL: b"%d" % after.serial}
     for table in sorted(after.changed_tables(before)):
-        old, new = getattr(before, table), getattr(after, table)
-        found.update((f"{table}/{key}", None) for key in old.keys() - new.keys())
-        found.update((f"{table}/{k}", _encode(v)) for k, v in new.items() if old.get(k) is not v)
+        changed = differences(getattr(before, table), getattr(after, table))
+        found.update((f"{table}/{k}", None if v is None else _encode(v)) for k, v in changed.items())
         if table == "tallies":
-            found.update(_changed_idle_counts(old, new))
+            found.update(_changed_idle_counts(before.tallies, changed))
     return found
 
 
@@ -70,10 +70,12 @@ def _encode(record: object) -> bytes:
     return msgspec.msgpack.encode(record)
 
 
-def _changed_idle_counts(old: Mapping[str, Tally], new: Mapping[str, Tally]) -> dict[str, bytes | None]:
+def _changed_idle_counts(
+    old: Mapping[str, Tally], changed: Mapping[str, Tally | None]
+) -> dict[str, bytes | None]:
     found: dict[str, bytes | None] = {}
-    for node in sorted(old.keys() | new.keys()):
-        before, after = (tallies[node].counters if node in tallies else {} for tallies in (old, new))
+    for node, new in changed.items():
+        before, after = (tally.counters if tally else {} for tally in (old.get(node), new))
         if before != after:
             found[f"{_IDLE_COUNTS}/{node}"] = msgspec.msgpack.encode(after) if after else None
     return found

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
 from multiprocessing.reduction import ForkingPickler
-from typing import Any
+from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
 
@@ -26,10 +26,11 @@ from tasuki.rollout import (
     Situation,
     State,
 )
+from tasuki.rollout.indexed import IndexedTable, differences
 
-Tables = Mapping[str, Mapping[Any, object]]
+Table = TypeVar("Table", bound=dict[Any, Any])
 
-_REPORTS = "reports"
+_REPORTS, _CHARGES = "reports", "charges"
 
 
 # Large records
@@ -81,12 +82,29 @@ ForkingPickler.register(Release, _pickle_fields)
 # Situations
 
 
-@dataclass(frozen=True, slots=True)
-class Update:
-    """What turns one situation into the next. `changes` has None for a record that is gone."""
+class Changes(NamedTuple):
+    """What turns one table into the next. `records` has None for one that is gone."""
 
     is_from_scratch: bool
-    changes: Tables
+    records: Mapping[Any, object]
+
+    def applied_to(self, given: Table) -> Table:
+        if not (self.is_from_scratch or self.records):
+            return given
+        table: Any = type(given)() if self.is_from_scratch else given.copy()
+        for key, record in self.records.items():
+            if record is None:
+                del table[key]
+            else:
+                table[key] = record
+        return cast(Table, table)
+
+
+@dataclass(frozen=True, slots=True)
+class Update:
+    """What turns one situation into the next."""
+
+    changes: Mapping[str, Changes]
     down: Mapping[str, float]
     serial: int
     now_s: float
@@ -98,30 +116,27 @@ class Sent:
 
     def __init__(self) -> None:
         self.serial: int | None = None
-        self._tables: dict[str, tuple[object, Mapping[Any, object]]] = {}
+        self._tables: dict[str, Mapping[Any, object]] = {}
 
     def update_to(self, outline: Situation) -> Update:
         """Work out what the mirror lacks, and take it as sent."""
         tables = {name: getattr(outline.state, name) for name in OUTLINED_TABLES}
         tables[_REPORTS] = outline.observed.reports
-        is_from_scratch, changes = not self._tables, {}
-        for name, table in tables.items():
-            stamp = outline.observed.pipelines if name == _REPORTS else getattr(table, "stamp", None)
-            old_stamp, old = self._tables.get(name, (None, {}))
-            if stamp is None or stamp is not old_stamp:
-                changes[name] = _differences(old, table)
-                self._tables[name] = stamp, dict(table)
-        down, self.serial = outline.observed.down, outline.state.serial
-        return Update(is_from_scratch, changes, down, self.serial, outline.now_s, outline.policy)
+        changes = {name: self._changes_to(name, table) for name, table in tables.items()}
+        self.serial = outline.state.serial
+        return Update(changes, outline.observed.down, self.serial, outline.now_s, outline.policy)
+
+    def update_charges_to(self, charges: Mapping[str, Occupancy]) -> Changes:
+        """The same for a router, which needs only these."""
+        return self._changes_to(_CHARGES, charges)
+
+    def _changes_to(self, name: str, table: Mapping[Any, object]) -> Changes:
+        old, self._tables[name] = self._tables.get(name), table.copy() if isinstance(table, dict) else table
+        return Changes(old is None, differences(old or {}, table))
 
     def forget(self) -> None:
         """After a job has failed, nobody knows how far its update came."""
         self._tables, self.serial = {}, None
-
-
-def _differences(old: Mapping[Any, object], new: Mapping[Any, object]) -> dict[Any, object]:
-    changes = {key: record for key, record in new.items() if old.get(key) is not record}
-    return changes | dict.fromkeys(old.keys() - new.keys())
 
 
 class Mirror:
@@ -130,25 +145,23 @@ class Mirror:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._state = State()
-        self._reports: dict[str, Any] = {}
+        self._reports = IndexedTable[str, Any]()
+        self._charges = IndexedTable[str, Occupancy]()
         self._memory = Memory()
 
+    def charges_after(self, changes: Changes) -> Mapping[str, Occupancy]:
+        self._charges = changes.applied_to(self._charges)
+        return self._charges
+
     def after(self, update: Update) -> Situation:
-        if update.is_from_scratch:
-            self._state, self._reports = State(), {}
-        state, reports = self._state.draft(), dict(self._reports)
-        for name, changes in update.changes.items():
-            table = reports if name == _REPORTS else getattr(state, name)
-            for key, record in changes.items():
-                if record is None:
-                    del table[key]
-                else:
-                    table[key] = record
+        tables = {
+            name: update.changes[name].applied_to(getattr(self._state, name)) for name in OUTLINED_TABLES
+        }
+        state, reports = State(update.serial, **tables), update.changes[_REPORTS].applied_to(self._reports)
         if list(state.generations) != sorted(state.generations):
             # One can return, if the last situation was a trial. They must be in the order of their age.
             state.generations = type(state.generations)(sorted(state.generations.items()))
-        state.serial = update.serial
         self._state, self._reports = state, reports
         self._memory.faults.clear()
-        observed = Observed(reports=reports, down=update.down)
+        observed = Observed(reports=reports, outlines=reports, down=update.down)
         return Situation(self._network, state, observed, update.now_s, update.policy, self._memory)

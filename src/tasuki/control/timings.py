@@ -6,6 +6,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram
 from prometheus_client.core import Metric
 
 from tasuki.rollout import State, Version, phases_of
+from tasuki.rollout.indexed import differences
 
 _BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 1.25, 1.5, 2, 3, 5, 10, 30, 60)
 
@@ -34,10 +35,10 @@ class EditTimings:
 
     def note_change(self, before: State, after: State) -> None:
         """Count the versions that are live in `after`, and were not `before`."""
-        for key, version in after.versions.items() if after.versions != before.versions else ():
+        for key, version in differences(before.versions, after.versions).items():
             earlier = before.versions.get(key)
             was_live = earlier is not None and earlier.live_s is not None
-            if version.live_s is not None and not was_live:
+            if version and version.live_s is not None and not was_live:
                 self._count(version)
 
     def collect(self) -> Iterable[Metric]:

@@ -24,12 +24,12 @@ from typing import Any, Literal, TypeVar
 import structlog
 
 from tasuki import priorities
-from tasuki.control.mirrors import Mirror, Sent, Update
+from tasuki.control.mirrors import Changes, Mirror, Sent, Update
 from tasuki.control.worker import Worker, WorkerLostError, WorkerNotStartedError
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.place import Network, NoRoom, RoomMade, Routing
-from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, Situation, SituationJob
+from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, RouteJob, Situation, SituationJob
 
 LONGEST_ROUTING_S = 5.0
 MOST_ROUTERS = 8
@@ -178,12 +178,20 @@ class Workers:
         shares = []
         for index in range(count):
             share = RouteBatch(batch.charges, batch.jobs[index::count])
-            shares.append(self._background(self._run_on(self._take("route"), partial(_route, share))))
+            shares.append(self._background(self._route_on(self._take("route"), share)))
         finished, _ = await asyncio.wait(shares, timeout=LONGEST_ROUTING_S)
         answers = [share.result() for share in finished if not share.exception()]
         if len(answers) < len(shares):
             log.warning("routers failed", failed=len(shares) - len(answers))
         return {name: routing for answer in answers for name, routing in answer.items()}
+
+    async def _route_on(self, member: _Member, batch: RouteBatch) -> dict[str, Routing]:
+        try:
+            changes = member.sent.update_charges_to(batch.charges)
+            return await self._run_on(member, partial(_route, changes, batch.jobs))
+        except Exception:
+            member.sent.forget()
+            raise
 
     async def _in_turn(
         self, name: str, turns: list[asyncio.Semaphore], work: Callable[[], Awaitable[Result]]
@@ -272,7 +280,6 @@ class Workers:
 # In a worker
 
 _pickled_fabric = b""
-_last_batch: RouteBatch | None = None
 
 
 def _set_up(fabric: bytes, kind: Kind) -> None:
@@ -317,7 +324,5 @@ def _make_room(job: RoomJob) -> RoomMade | NoRoom:
     return job.run(_network())
 
 
-def _route(batch: RouteBatch) -> dict[str, Routing]:
-    global _last_batch
-    _last_batch = batch  # The next has mostly the same charges, which then need not be decoded again.
-    return batch.run(_network())
+def _route(changes: Changes, jobs: tuple[RouteJob, ...]) -> dict[str, Routing]:
+    return RouteBatch(_mirror().charges_after(changes), jobs).run(_network())

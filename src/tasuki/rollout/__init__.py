@@ -51,10 +51,10 @@ from tasuki.rollout.jobs import (
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.making_room import PlannedMove
+from tasuki.rollout.occupancies import occupancy
 from tasuki.rollout.phases import phases_of
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.reconciler import Reconciler
-from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Memory, Observed, Observer, Situation
 from tasuki.rollout.state import (
     KEPT_EVENTS,

@@ -12,6 +12,7 @@ from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
 from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
+from tasuki.rollout.indexed import differences
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Event, Generation, State, Tally, Totals
@@ -189,11 +190,9 @@ def _with_buffered(balances: Mapping[int, int], report: NodeReport) -> Mapping[i
 
 def have_tallies_moved(before: State, after: State) -> bool:
     """Say whether any tally differs in more than its date. An idle rack reports only to show the time."""
-    if before.tallies.keys() != after.tallies.keys():
-        return True
-    for node, tally in after.tallies.items() if after.tallies.stamp is not before.tallies.stamp else ():
-        earlier = before.tallies[node]
-        if tally is not earlier and _redated(tally, earlier) != earlier:
+    for node, tally in differences(before.tallies, after.tallies).items():
+        earlier = before.tallies.get(node)
+        if tally is None or earlier is None or _redated(tally, earlier) != earlier:
             return True
     return False
 

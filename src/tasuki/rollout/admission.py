@@ -28,8 +28,8 @@ from tasuki.rollout.jobs import (
     until,
 )
 from tasuki.rollout.making_room import PlannedMove, RoomMaker
+from tasuki.rollout.occupancies import occupancy
 from tasuki.rollout.retries import CutShort, Races, Search, SearchLog
-from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import (
     Build,

@@ -397,7 +397,7 @@ def _is_in_doubt(situation: Situation, generation: Generation, group: _Group) ->
 
 def awaited_switches(situation: Situation) -> frozenset[str]:
     """Return the silent switches, if packets may be waiting for any. Their neighbours are to probe them."""
-    is_any_waiting = any(generation.silent_waits for generation in situation.state.generations.values())
+    is_any_waiting = any(generation.silent_waits for generation in situation.state.generations.unusual)
     return _silent_switches(situation) if is_any_waiting else frozenset()
 
 

@@ -22,6 +22,7 @@ from typing import NamedTuple
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
 from tasuki.rollout import rehearsal
+from tasuki.rollout.indexed import differences
 from tasuki.rollout.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.rehearsal import Rehearsed
 from tasuki.rollout.schedule import Schedule
@@ -192,7 +193,7 @@ def try_out(situation: Situation, decide: Decide) -> Procedure[State | Refusal]:
 
 
 def _candidate_between(before: State, after: State) -> Candidate:
-    [release] = [each for serial, each in after.releases.items() if each is not before.releases.get(serial)]
+    [release] = filter(None, differences(before.releases, after.releases).values())
     [owner] = [each for each in after.deployments.values() if release.serial in (each.target, each.interim)]
     return Candidate(before.deployments.get(owner.id), owner, release)
 

@@ -10,8 +10,9 @@ from tasuki.forwarding.entries import Hop, ordered_groups
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.buffering import has_register_ahead
 from tasuki.rollout.custody import keepers_of
-from tasuki.rollout.indexed import cached_while_alive
+from tasuki.rollout.indexed import cached_while_alive, differences, mapped
 from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.state import Generation, Release, Stage, State
 
 
@@ -19,10 +20,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
     """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
     shares: dict[str, list[NodeRoutes]] = {name: [] for name in nodes if state.node(name).boot}
     invited_by: dict[str, list[str]] = defaultdict(list)
-    commits: dict[str, list[int]] = defaultdict(list)
-    for generation in state.generations.values():
-        if generation.stage is not Stage.PENDING:
-            commits[generation.deployment].append(generation.number)
+    for generation in state.generations.on(*shares):
         release = state.release(generation.release)
         for name in shares.keys() & generation.routing.entries.keys():
             if name in generation.invited:
@@ -32,8 +30,9 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
                 if name not in known:
                     known[name] = _share(fabric, state, release, generation, name)
                 shares[name].append(_with_saved_cells(state, generation, name, known[name]))
+    commits = _commits(state.generations.by_deployment)
     configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
-    starting = [each.id for each in state.deployments.values() if each.lacks_routes]
+    starting = [each.id for each in unsettled_deployments(state) if each.lacks_routes]
     for name, routes in shares.items():
         node = state.node(name)
         deployments = [share.deployment for share in routes] + invited_by[name]
@@ -41,7 +40,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             boot=node.boot,
             revision=state.serial,
             routes=tuple(routes),
-            commits={deployment: tuple(commits[deployment]) for deployment in deployments},
+            commits={deployment: commits[deployment] for deployment in deployments},
             reprogram=node.pipeline if node.admin_state is AdminState.REPROGRAMMING else None,
             forget=state.tallies[name].deleted if name in state.tallies else (),
             senders=senders if name in fabric.endpoints else (),
@@ -52,6 +51,11 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             ports=_served_ports(state, name, starting + deployments) if name in fabric.endpoints else {},
         )
     return configs
+
+
+@mapped
+def _commits(generations: list[Generation]) -> tuple[int, ...]:
+    return tuple(each.number for each in generations if each.stage is not Stage.PENDING)
 
 
 def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:
@@ -107,15 +111,15 @@ def changed_nodes(before: State, after: State) -> set[str]:
         return set(after.nodes)
     kept_before, kept = keepers_of(before), keepers_of(after)
     changed = {name for name in kept_before.keys() | kept.keys() if kept_before.get(name) != kept.get(name)}
-    for name, new in after.nodes.items() if after.nodes.stamp is not before.nodes.stamp else ():
-        if before.nodes.get(name) is new:
+    for name, new in differences(before.nodes, after.nodes).items():
+        if new is None:
             continue
         old = before.node(name)
         if (old.boot, old.admin_state, old.pipeline) != (new.boot, new.admin_state, new.pipeline):
             changed.add(name)
         if (old.sweeps, old.probes) != (new.sweeps, new.probes):
             changed.add(name)
-    for number in before.generations.keys() | after.generations.keys():
+    for number in differences(before.generations, after.generations):
         was, now = before.generations.get(number), after.generations.get(number)
         if was and now and (was.stage, was.fenced) == (now.stage, now.fenced):
             continue
@@ -133,7 +137,7 @@ def changed_nodes(before: State, after: State) -> set[str]:
 def _starting_ports(state: State) -> set[tuple[str, int]]:
     """Return the endpoint and the VNI of each port that may be announced although it has no routes."""
     ports: set[tuple[str, int]] = set()
-    for deployment in state.deployments.values():
+    for deployment in unsettled_deployments(state):
         is_to_start = deployment.is_interrupted and deployment.target is not None
         if is_to_start and (serving := state.release(deployment.serving)):
             ports.update((port.endpoint, port.vni) for port in serving.chain.service.host_ports)

@@ -174,7 +174,7 @@ def _members(replicas: ReplicaSet) -> tuple[str, ...]:
 
 
 def _all_kept(state: State) -> Iterator[tuple[str, ReplicaSet]]:
-    for generation in state.generations.values():
+    for generation in state.generations.unusual:
         if generation.keepers and generation.stage is Stage.COMMITTED:
             for register, all_replicas in generation.keepers.items():
                 yield from ((register, replicas) for replicas in all_replicas)

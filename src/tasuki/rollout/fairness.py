@@ -7,16 +7,18 @@ Reprogramming has no quota, but a queue: a tenant that edits without pause waits
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
 
 from tasuki.errors import ForbiddenError, UnavailableError
 from tasuki.fabric import Fabric, Service
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, Occupancy, Placement
+from tasuki.rollout.indexed import inverted
+from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.room import Wanted
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Release, State
+from tasuki.rollout.state import Release, Version
 from tasuki.rollout.totals import owner_of
 
 _ASK = "Trying again will not help until you hold less, or the operator raises"
@@ -173,10 +175,10 @@ def deployments_that_wait(situation: Situation) -> set[str]:
     back by an edit that has stalled, and nobody for long.
     """
     state, policy, now_s = situation.state, situation.policy, situation.now_s
-    flipping = [each for each in state.deployments.values() if state.awaits_flip(each)]
+    flipping = [each for each in unsettled_deployments(state) if state.awaits_flip(each)]
     if len({each.tenant for each in flipping}) < 2:
         return set()
-    busy = _busy_tenants(state, since_s=now_s - policy.busy_within_s, most_edits=policy.edits_before_busy)
+    busy = {tenant for tenant in {each.tenant for each in flipping} if _is_busy(situation, tenant)}
     waiting, is_another_coming = set(), False
     for deployment in flipping:
         age_s = now_s - state.target(deployment).created_s
@@ -192,12 +194,20 @@ def without_waiting(situation: Situation, wanted: Wanted) -> Wanted:
     waiting = deployments_that_wait(situation)
     if not waiting:
         return wanted
-    due = {}
-    for switch, segments in wanted.items():
-        due[switch] = {name: each for name, each in segments.items() if owner_of(name) not in waiting}
+    state, due = situation.state, dict(wanted)
+    releases = (release for name in waiting for release in state.releases_of(state.deployments[name]))
+    for switch in wanted.keys() & frozenset[str]().union(*(release.switches for release in releases)):
+        due[switch] = {name: each for name, each in wanted[switch].items() if owner_of(name) not in waiting}
     return due
 
 
-def _busy_tenants(state: State, *, since_s: float, most_edits: int) -> set[str]:
-    edits = Counter(version.author for version in state.versions.values() if version.acknowledged_s > since_s)
-    return {author for author, count in edits.items() if count > most_edits and author in state.tenants}
+@inverted
+def _acknowledged_s_by_author(version: Version) -> Mapping[str, float]:
+    return {version.author: version.acknowledged_s}
+
+
+def _is_busy(situation: Situation, tenant: str) -> bool:
+    state, policy = situation.state, situation.policy
+    times_s = _acknowledged_s_by_author(state.versions).get(tenant, {}) if tenant in state.tenants else {}
+    edits = sum(at_s > situation.now_s - policy.busy_within_s for at_s in times_s.values())
+    return edits > policy.edits_before_busy

@@ -256,7 +256,7 @@ def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) 
         former_user = state.tallies.get(endpoint, Tally()).former_users.get(vni)
         if is_silent and former_user not in (None, current.deployment):
             yield endpoint
-    for other in state.generations.values():
+    for other in state.generations.unusual:
         if other.deployment == current.deployment or other.stage is not Stage.CLOSED:
             continue
         for port in _ports_of(state, other):
@@ -315,7 +315,7 @@ def still_carrying(situation: Situation, old: Generation) -> set[str]:
 
 def _unheard_traffic(situation: Situation, nodes: Collection[str]) -> Generation | None:
     """Find a closed generation whose packets may still be crossing all of these nodes."""
-    for old in situation.state.generations.values():
+    for old in situation.state.generations.unusual:
         is_suspect = old.stage is Stage.CLOSED and old.unheard.issuperset(nodes)
         if is_suspect and still_carrying(situation, old).issuperset(nodes):
             return old

@@ -1,14 +1,22 @@
-"""Keeps what has been derived from the state, for as long as what it was derived from is unchanged."""
+"""Keeps what has been derived from the state, for as long as what it was derived from is unchanged.
+
+A table remembers which keys were set, so the `differences` between two of its versions cost no walk of it.
+`mapped` and `inverted` build on that. They derive one table from another, and redo only what has changed
+since the version that they were last given. That decides the order of their keys, so sort where it matters.
+"""
 
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
-from typing import Any, Self, TypeVar, TypeVarTuple
+from typing import Any, NamedTuple, Self, TypeVar, TypeVarTuple
 
 Key = TypeVar("Key")
 Record = TypeVar("Record")
 Result = TypeVar("Result")
+Subject = TypeVar("Subject")
 Subjects = TypeVarTuple("Subjects")
+
+_KEPT_WRITES = 1 << 13
 
 
 def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Subjects], Result]:
@@ -41,6 +49,14 @@ def known_while(_first: Stamp, _second: Stamp) -> dict[object, Any]:
     return {}
 
 
+class _Write(NamedTuple):
+    """A key that was set or deleted. A table and its copies share the writes from before they parted."""
+
+    depth: int
+    key: Any
+    earlier: "_Write | None"
+
+
 class IndexedTable(dict[Key, Record]):
     """A dictionary whose subclasses' cached properties are forgotten at every change.
 
@@ -53,19 +69,45 @@ class IndexedTable(dict[Key, Record]):
         """The same for a table and its copies, until one of them changes."""
         return Stamp()
 
+    @cached_property
+    def last_write(self) -> _Write:
+        return _Write(0, None, None)
+
     def __setitem__(self, key: Key, record: Record) -> None:
-        vars(self).clear()
+        self._note_write(key)
         super().__setitem__(key, record)
 
     def __delitem__(self, key: Key) -> None:
-        vars(self).clear()
+        self._note_write(key)
         super().__delitem__(key)
+
+    def _note_write(self, key: Key) -> None:
+        cached = vars(self)
+        last: _Write | None = cached.get("last_write")
+        cached.clear()
+        if last and last.depth < _KEPT_WRITES:
+            cached["last_write"] = _Write(last.depth + 1, key, last)
+
+    def __reduce__(self) -> tuple[type[Self], tuple[dict[Key, Record]]]:
+        return type(self), (dict(self),)
 
     def copy(self) -> Self:
         """Copy the records, and share the indexes for as long as they hold."""
         copied = type(self)(self)
-        vars(copied).update(vars(self), stamp=self.stamp)
+        vars(copied).update(vars(self), stamp=self.stamp, last_write=self.last_write)
         return copied
+
+    @cached_property
+    def snapshot(self) -> Self:
+        """A copy that nobody may change. It is made only once for the same contents."""
+        return self.copy()
+
+    def put(self, key: Key, record: Record | None) -> None:
+        """Set a record, or delete it for None. The table counts as unchanged if it is so already."""
+        if record is None and key in self:
+            del self[key]
+        elif record is not None and self.get(key) is not record:
+            self[key] = record
 
     def setdefault(self, key: Key, record: Any = None) -> Any:
         if key not in self:
@@ -78,8 +120,84 @@ class IndexedTable(dict[Key, Record]):
     pop = popitem = clear = update = __ior__ = _refuse
 
 
+def differences(old: Mapping[Key, Record], new: Mapping[Key, Record]) -> dict[Key, Record | None]:
+    """Return the records of `new` that are not the very same in `old`, and None for those that are gone."""
+    if isinstance(old, IndexedTable) and isinstance(new, IndexedTable):
+        written = _written_between(old.last_write, new.last_write, most=len(new) + len(old))
+        if written is not None:
+            return {key: new.get(key) for key in written if old.get(key) is not new.get(key)}
+    found: dict[Key, Record | None] = {key: each for key, each in new.items() if old.get(key) is not each}
+    return found | dict.fromkeys(old.keys() - new.keys())
+
+
+def _written_between(first: _Write, second: _Write, *, most: int) -> Iterable[Any] | None:
+    """List the keys written since two tables parted, oldest first. None if that is unknown, or long ago."""
+    keys: list[Any] = []
+    while first is not second:
+        if first.depth > second.depth:
+            first, second = second, first
+        if second.earlier is None or len(keys) > most:
+            return None
+        keys.append(second.key)
+        second = second.earlier
+    return keys[::-1]
+
+
 def differ(first: Mapping[Any, Any], second: Mapping[Any, Any]) -> bool:
-    """Compare two tables, at no cost if one is an untouched copy of the other."""
-    if isinstance(first, IndexedTable) and isinstance(second, IndexedTable) and first.stamp is second.stamp:
-        return False
+    """Compare two tables by value."""
+    if isinstance(first, IndexedTable):
+        return any(first.get(key) != record for key, record in differences(first, second).items())
     return first != second
+
+
+Derived = Callable[[IndexedTable[Key, Record]], IndexedTable[Subject, Result]]
+
+
+def _derived(
+    update: Callable[[IndexedTable[Subject, Result], Key, Record | None, Record | None], None],
+) -> Derived[Key, Record, Subject, Result]:
+    """`update` is given the derived table, and a key with its old and new record. Any thread may ask."""
+    last = IndexedTable[Key, Record](), IndexedTable[Subject, Result]()
+
+    def derive(table: IndexedTable[Key, Record]) -> IndexedTable[Subject, Result]:
+        nonlocal last
+        old, derived = last
+        if old.stamp is not table.stamp:
+            derived = derived.copy()
+            for key, record in differences(old, table).items():
+                update(derived, key, old.get(key), record)
+            last = table.copy(), derived
+        return derived
+
+    return derive
+
+
+def mapped(function: Callable[[Record], Result | None]) -> Derived[Any, Record, Any, Result]:
+    """Derive the table of a function's results, by the same keys. Those that are None are left out."""
+
+    def update(results: IndexedTable[Any, Result], key: Any, _: Record | None, new: Record | None) -> None:
+        result = None if new is None else function(new)
+        if result is not (known := results.get(key)) and result != known:
+            results.put(key, result)
+
+    return _derived(update)
+
+
+def inverted(
+    function: Callable[[Record], Mapping[Subject, Result]],
+) -> Derived[Any, Record, Subject, Mapping[Any, Result]]:
+    """Derive, for each subject that a function names, its values there by the keys of their records."""
+
+    def update(
+        index: IndexedTable[Subject, Mapping[Any, Result]], key: Any, old: Record | None, new: Record | None
+    ) -> None:
+        before, after = ({} if record is None else function(record) for record in (old, new))
+        for subject in before.keys() - after.keys():
+            others = dict(index[subject])
+            del others[key]
+            index.put(subject, others or None)
+        for subject, value in after.items() if after is not before else ():
+            if subject not in before or before[subject] is not value:
+                index[subject] = {**index.get(subject, {}), key: value}
+
+    return _derived(update)

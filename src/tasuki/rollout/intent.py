@@ -1,6 +1,6 @@
 """Changes to what is wanted. Each gives a whole new state, or leaves the old one as it was."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
@@ -10,9 +10,11 @@ from tasuki.rollout.giving_up import with_the_word
 from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RESTART, RETIREMENT
+from tasuki.rollout.indexed import inverted
 from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.occupancies import occupancy_on
+from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
 from tasuki.rollout.retention import name_prefix, to_forget
-from tasuki.rollout.room import occupancy_on
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import (
     Build,
@@ -112,6 +114,11 @@ def placed(release: Release | None) -> Placed | None:
     return release.placed if release else None
 
 
+@inverted
+def _by_vni(plan: Plan) -> Mapping[int, bool]:
+    return {vni: True for release in plan.releases for vni in release.vnis}
+
+
 def check_vnis(state: State, deployment: str, service: Service) -> None:
     """Raise unless its VNIs are free. One is free once its last user's routes have closed."""
     ports = {port.vni: port.port for port in service.host_ports}
@@ -120,16 +127,20 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
         release = state.release(serial)
         return min(release.vnis.intersection(ports), default=None) if release else None
 
-    for other in state.deployments.values():
+    users = _by_vni(plans_of(state))
+    suspects = {name for vni in ports for name in users.get(vni, ())}
+    suspects.update(each.id for each in unsettled_deployments(state))  # Their old routes may have others.
+    others = [state.deployments[name] for name in sorted(suspects - {deployment})]
+    for other in others:
         for serial in (other.target, other.serving if other.paused else None):
-            if other.id != deployment and (vni := shared_with(serial)) is not None:
+            if (vni := shared_with(serial)) is not None:
                 raise InputError(f"VNI {vni} of port {ports[vni]} is in use by another deployment.")
-    running = [(each.id, each.serving) for each in state.deployments.values() if each.lacks_routes]
-    for generation in state.generations.values():
+    running = [each.serving for each in others if each.lacks_routes]
+    for generation in (generation for each in others for generation in state.generations_of(each.id)):
         if generation.stage is not Stage.CLOSED:
-            running.append((generation.deployment, generation.release))
-    for user, serial in running:
-        if user != deployment and (vni := shared_with(serial)) is not None:
+            running.append(generation.release)
+    for serial in running:
+        if (vni := shared_with(serial)) is not None:
             raise UnavailableError(f"VNI {vni} is still being released by its last user.")
 
 
@@ -217,9 +228,8 @@ def _forget_versions(state: State, deployment: Deployment) -> None:
     generations = state.generations_of(deployment.id)
     running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
     in_use = {release.version for release in running if release}
-    for key, version in list(state.versions.items()):
-        is_old = version.deployment == deployment.id and version.number <= deployment.version - KEPT_VERSIONS
-        if is_old and version.number not in in_use:
+    for key, version in state.versions.of(deployment.id).items():
+        if version.number <= deployment.version - KEPT_VERSIONS and version.number not in in_use:
             del state.versions[key]
 
 

@@ -17,7 +17,7 @@ from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_f
 from tasuki.rollout import intent, rest
 from tasuki.rollout.candidates import Candidates, try_out
 from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, until
-from tasuki.rollout.room import occupancy_without
+from tasuki.rollout.occupancies import occupancy_without
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State
 from tasuki.rollout.walkthrough import Obstacle

@@ -6,6 +6,7 @@ The moments are stored with the version, by writes that happen anyway, so they o
 from collections.abc import Collection
 from dataclasses import replace
 
+from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Version, version_key
 
@@ -47,7 +48,7 @@ def note_moments(situation: Situation, deployment: str, number: int, **moments_s
 def note_detour(situation: Situation, detoured: str, switches: Collection[str]) -> None:
     """Charge a deployment's detour to the other deployments' versions that are waiting for these switches."""
     state = situation.state
-    for deployment in state.deployments.values():
+    for deployment in unsettled_deployments(state):
         coming = state.next_release(deployment)
         if coming is None or deployment.id == detoured or not state.awaits_flip(deployment):
             continue

@@ -29,13 +29,14 @@ from tasuki.rollout import (
     upkeep,
 )
 from tasuki.rollout.hardware import changes, machines, restarts
+from tasuki.rollout.indexed import differences, mapped
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.routes import Need
-from tasuki.rollout.run_states import RunState
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Stage, State, link_ends
+from tasuki.rollout.state import Release, Stage, State, link_ends
 from tasuki.rollout.walkthrough import unfinished
 
 
@@ -90,15 +91,9 @@ def step(given: Situation) -> Procedure[State]:
 
 def changing(situation: Situation) -> frozenset[str]:
     """Return the deployments that are between two releases or sets of routes, or await routes or counts."""
-    state, found = situation.state, set(situation.memory.routes)
-    found.update(name for name, totals in state.totals.items() if totals.unsettled)
-    for deployment in state.deployments.values():
-        generations = state.generations.by_deployment.get(deployment.id, ())
-        is_live = deployment.serving == deployment.target and deployment.live_version == deployment.version
-        is_live &= deployment.run_state is RunState.RUNNING and not any(each.keepers for each in generations)
-        if not is_live or len(generations) != 1 or generations[0].missing or generations[0].routing.stranded:
-            found.add(deployment.id)
-    return frozenset(found)
+    return frozenset(situation.memory.routes).union(
+        each.id for each in unsettled_deployments(situation.state)
+    )
 
 
 def _take_in_reports(situation: Situation, before: State) -> None:
@@ -132,7 +127,7 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
     """Store a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
     state, before = situation.state, situation.state.node(name)
     situation.update_node(name, boot=boot, pipeline=Pipeline(), blocked=())
-    for generation in list(state.generations.values()):
+    for generation in state.generations.on(name):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]
         elif name in generation.routing.copiers or name in situation.endpoints_of(generation):
@@ -152,8 +147,10 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
 
 def _has_urgent_news(before: Situation, after: State) -> bool:
     """Say whether the step has committed a generation, or closed one that a failure had hit."""
-    for number, old in before.state.generations.items():
-        stage = after.generations[number].stage if number in after.generations else None
+    for number, new in differences(before.state.generations, after.generations).items():
+        if (old := before.state.generations.get(number)) is None:
+            continue
+        stage = new.stage if new else None
         if old.stage is Stage.PENDING and stage is Stage.COMMITTED:
             return True
         if old.stage is Stage.COMMITTED and stage is not Stage.COMMITTED and losses.is_hit(before, old):
@@ -164,9 +161,10 @@ def _has_urgent_news(before: Situation, after: State) -> bool:
 def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tuple[str, Need]]:
     """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
     state = situation.state
-    newest = {name: generation.number for name, generation in state.newest_generations().items()}
     waiting = _first_versions_that_wait(situation) | restarts.awaiting_a_rack(situation)
-    for deployment in sorted(situation.in_focus(), key=lambda each: newest.get(each.id, 0)):
+    for deployment in sorted(
+        situation.in_focus(), key=lambda each: getattr(state.newest(each.id), "number", 0)
+    ):
         if deployment.id in waiting:
             continue
         need = None
@@ -194,7 +192,7 @@ def _first_versions_that_wait(situation: Situation) -> set[str]:
     """
     state, policy = situation.state, situation.policy
     acknowledged_s: dict[str, dict[str, float]] = defaultdict(dict)
-    for deployment in state.deployments.values():
+    for deployment in unsettled_deployments(state):
         if deployment.serving is None and deployment.target is not None:
             acknowledged_s[deployment.tenant][deployment.id] = state.target(deployment).created_s
     waiting: set[str] = set()
@@ -227,16 +225,21 @@ def _is_repairing(situation: Situation) -> bool:
     """
     state = situation.state
     repairs = [successor for _, successor in losses.Damage(situation).under_repair()]
-    for generation in state.generations.values():
+    for generation in state.generations.unusual:
         if generation.stage is Stage.PENDING and routes.gives_paths_back(state, generation):
             repairs.append(generation)
     return any(situation.now_s < repair.created_s + situation.policy.right_of_way_s for repair in repairs)
 
 
+@mapped
+def _with_detours(release: Release) -> Release | None:
+    return release if release.detour_load or release.detour_routes else None
+
+
 def _forget(situation: Situation) -> None:
     """Drop the deleted deployments that have left the fabric, unused releases, past detours and schedules."""
     state = situation.state
-    for deployment in [each for each in state.deployments.values() if each.target is None]:
+    for deployment in [each for each in unsettled_deployments(state) if each.target is None]:
         remaining = state.generations_of(deployment.id)
         if any(each.release is not None or each.stage is Stage.PENDING for each in remaining):
             continue
@@ -246,15 +249,13 @@ def _forget(situation: Situation) -> None:
         state.totals.pop(deployment.id, None)
         state.strings.pop(deployment.id, None)
         generations.forget_saved_cells(state, deployment)
-        state.versions = {key: v for key, v in state.versions.items() if v.deployment != deployment.id}
+        for key in state.versions.of(deployment.id):
+            del state.versions[key]
         situation.memory.routes.pop(deployment.id, None)
         situation.memory.moves.pop(deployment.id, None)
-    used = {generation.release for generation in state.generations.values()}
-    for deployment in state.deployments.values():
-        used.update((deployment.serving, deployment.interim, deployment.target))
-    for serial in state.releases.keys() - used:
+    for serial in unused_releases(state):
         del state.releases[serial]
-    for release in [each for each in state.releases.values() if each.detour_load or each.detour_routes]:
+    for release in _with_detours(state.releases).values():
         if state.requested().isdisjoint(release.carrying):
             state.releases[release.serial] = release.with_detour(routes.NO_ROUTES)
     if (state.steps or state.resting) and not any(unfinished(situation)):

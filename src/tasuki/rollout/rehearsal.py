@@ -212,7 +212,7 @@ def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dic
     Only the traffic that crosses each is routed, and with no backups. So a large wave is found at a small
     part of the cost of trying real ones.
     """
-    charges, newest = charges_of(situation.state), situation.state.newest_generations()
+    charges, newest = dict(charges_of(situation.state)), situation.state.newest_generations()
     routes = {job.deployment: newest[job.deployment].routing for job in jobs}
     gone: frozenset[str] = frozenset()
     rejected = {}

@@ -12,6 +12,7 @@ from tasuki.place import Placement
 from tasuki.rollout.indexed import Stamp
 from tasuki.rollout.jobs import Outcome, Procedure, until
 from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.room import wanted_by, wanted_segments
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Generation, Release, Stage
@@ -29,7 +30,7 @@ def what_is_back(situation: Situation, generation: Generation) -> set[str]:
 
 def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> bool:
     """Say whether no switch is away for a moment, and no deployment's routes are about to change."""
-    deployments = [each for each in situation.state.deployments.values() if each.id != besides]
+    deployments = [each for each in unsettled_deployments(situation.state) if each.id != besides]
     return not situation.reprogramming() and not any(is_between_routes(situation, d) for d in deployments)
 
 
@@ -40,7 +41,7 @@ def is_at_rest(situation: Situation, *, stalled: str | None = None) -> bool:
     """
     if just_failed(situation):
         return False
-    deployments = [each for each in situation.state.deployments.values() if each.id != stalled]
+    deployments = [each for each in unsettled_deployments(situation.state) if each.id != stalled]
     return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
 
 
@@ -68,7 +69,7 @@ def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
         down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
         situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
     state = situation.state
-    for deployment in given.state.deployments.values():
+    for deployment in unsettled_deployments(given.state):
         is_rolling_out = deployment.id != stalled and _is_rolling_out(situation, deployment)
         if is_rolling_out or is_between_routes(situation, deployment):
             for generation in state.generations_of(deployment.id):

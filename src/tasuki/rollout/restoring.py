@@ -20,7 +20,7 @@ from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import occupancy
+from tasuki.rollout.occupancies import occupancy
 from tasuki.rollout.run_states import RunCause, RunState
 from tasuki.rollout.situation import Observed, Situation, in_words
 from tasuki.rollout.state import (

@@ -5,7 +5,7 @@ An edit, a drain, a repair, a deletion and an undo all come down to this. `need_
 """
 
 import enum
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
@@ -15,6 +15,7 @@ from tasuki.forwarding.packets import TAGS
 from tasuki.place import (
     GENERATIONS,
     TOLERANCE_MBPS,
+    Occupancy,
     Routing,
     is_overloaded,
     most_route_entries,
@@ -24,7 +25,7 @@ from tasuki.place import (
 from tasuki.rollout import buffering, custody, rest, schedule, standbys
 from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.hardware.misfits import is_outdated
-from tasuki.rollout.indexed import difference
+from tasuki.rollout.indexed import difference, differences
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.links import is_severed
@@ -255,7 +256,7 @@ def _runs_where_it_did(situation: Situation, deployment: Deployment, coming: Rel
 def lent_releases(situation: Situation, *, besides: str | None = None) -> set[int]:
     """Return the releases whose room a detour has borrowed, and is about to give back."""
     lent: set[int] = set()
-    for generation in situation.state.generations.values():
+    for generation in situation.state.generations.unusual:
         borrower = generation.deployment
         if generation.borrows_from and generation.stage is not Stage.CLOSED and borrower != besides:
             is_passing = generation.missing & situation.reprogramming() or rest.what_is_back(
@@ -802,20 +803,22 @@ def still_fits(
     """
     backups_fitted = all(warning.code != "backup_capacity" for warning in routing.warnings)
     own = routing.load.keys() | routing.spare_load.keys()
-    contested: set[tuple[str, str]] = set()
-    for name, charge in now.items():
-        if name != deployment and charge is not before.get(name):
-            contested |= own.intersection(charge.load) | own.intersection(charge.spare_load)
-    earlier, others = others_of(before, deployment), others_of(now, deployment)
+    growth, spare_growth = (defaultdict[tuple[str, str], float](float) for _ in range(2))
+    for name in sorted(differences(before, now).keys() - {deployment}):
+        for sign, charge in ((-1, before.get(name)), (1, now.get(name))):
+            for grown, load in ((growth, charge.load), (spare_growth, charge.spare_load)) if charge else ():
+                for link in own.intersection(load):
+                    grown[link] += sign * load[link]
+    contested = {link for link, mbps in growth.items() if mbps > TOLERANCE_MBPS}
+    if backups_fitted:
+        contested.update(link for link, mbps in spare_growth.items() if mbps > TOLERANCE_MBPS)
+    others = others_of(now, deployment) if contested else Occupancy()
     for link in contested:
-        taken, earlier_taken = others.load.get(link, 0.0), earlier.load.get(link, 0.0)
-        mine = routing.load.get(link, 0.0)
-        has_grown = taken > earlier_taken
+        taken, mine = others.load.get(link, 0.0), routing.load.get(link, 0.0)
         if backups_fitted:
-            has_grown |= others.spare_load.get(link, 0.0) > earlier.spare_load.get(link, 0.0)
             taken += others.spare_load.get(link, 0.0)
             mine += routing.spare_load.get(link, 0.0)
-        if has_grown and mine and taken + mine > capacity_mbps[link] + TOLERANCE_MBPS:
+        if mine and taken + mine > capacity_mbps[link] + TOLERANCE_MBPS:
             return False
     return True
 
@@ -931,19 +934,16 @@ def _allocate_tags(
     situation: Situation, deployment: Deployment, routing: Routing
 ) -> Mapping[str, int] | Refusal:
     """Find each node a block of free tags for its entries, and return the first tag of each block."""
-    taken: dict[str, list[tuple[int, int]]] = {node: [] for node in routing.entries}
-    held = Counter[str]()
-    for other in situation.state.generations.values():
-        is_replaced = other.stage is Stage.PENDING and other.deployment == deployment.id
-        for node in () if is_replaced else taken.keys() & other.first_tags.keys():
-            count = len(other.routing.entries[node])
-            taken[node].append((other.first_tags[node], count))
-            # A closed generation keeps its tags until its counts are final, but has left most switches.
-            if other.stage is not Stage.CLOSED or node in other.unheard:
-                held[node] += count
+    generations, replaced = situation.state.generations, situation.state.pending(deployment.id)
     first_tags, reasons = {}, []
-    for node, blocks in taken.items():
-        count, free = len(routing.entries[node]), most_route_entries(situation.fabric, node) - held[node]
+    for node, entries in routing.entries.items():
+        count, free, blocks = len(entries), most_route_entries(situation.fabric, node), []
+        for number, others in generations.entries_by_node.get(node, {}).items():
+            if (other := generations[number]) is not replaced:
+                blocks.append((other.first_tags[node], len(others)))
+                # A closed generation keeps its tags until its counts are final, but has left most switches.
+                if other.stage is not Stage.CLOSED or node in other.unheard:
+                    free -= len(others)
         first_tags[node] = _first_gap(blocks, count)
         if count > free or first_tags[node] + count > TAGS:
             message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."

@@ -16,7 +16,7 @@ from cachetools import LRUCache
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import NodeReport, Phase, Progress
 from tasuki.place import Network, Outage, Routing
-from tasuki.rollout.indexed import Stamp, known_while
+from tasuki.rollout.indexed import IndexedTable, Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.run_states import RunCause, next_run_state
@@ -71,6 +71,10 @@ class Observed:
     """The highest that any node has reported."""
     pipelines: Stamp = field(default_factory=Stamp)
     """Stays the same until a node comes, goes, or reports another pipeline."""
+    outlines: IndexedTable[str, NodeReport] = field(default_factory=IndexedTable)
+    """The `reports`, with nothing but their pipelines."""
+    sram_blocks: IndexedTable[str, int] = field(default_factory=IndexedTable)
+    """What each switch's pipeline takes, by its own word."""
     mishaps: int = 0
     """Rises with all news that is not of a rollout going well."""
     arrivals: int = 0
@@ -90,10 +94,9 @@ class Observed:
 
     def outline(self) -> "Observed":
         """Keep only which nodes are in reach, and which pipeline each has loaded."""
-        known = known_while(self.pipelines, self.pipelines)
-        if Observed not in known:
-            known[Observed] = {node: _outline_of_report(each.pipeline) for node, each in self.reports.items()}
-        return Observed(reports=known[Observed], down=self.down, pipelines=self.pipelines)
+        return Observed(
+            reports=self.outlines, outlines=self.outlines, down=self.down, pipelines=self.pipelines
+        )
 
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
@@ -112,6 +115,8 @@ class Observer:
     def __init__(self, nodes: Iterable[str]) -> None:
         self._unheard = set(nodes)
         self._reports: dict[str, NodeReport] = {}
+        self._outlines = IndexedTable[str, NodeReport]()
+        self._sram_blocks = IndexedTable[str, int]()
         self._heard_s: dict[str, float] = {}
         self._senders: list[str] = []
         self._forgotten_senders = 0
@@ -145,6 +150,8 @@ class Observer:
                 is_complete=not self._unheard,
                 news=self._news,
                 pipelines=self._pipelines,
+                outlines=self._outlines.snapshot,
+                sram_blocks=self._sram_blocks.snapshot,
                 mishaps=self._mishaps,
                 arrivals=self._forgotten_senders + len(self._senders),
                 senders=(self._forgotten_senders, self._senders),
@@ -173,6 +180,9 @@ class Observer:
             self._down.setdefault(node, now_s)
         else:
             self._reports[node], self._heard_s[node] = report, now_s
+            if earlier is None or (earlier.pipeline, earlier.stages) != (report.pipeline, report.stages):
+                self._outlines[node] = _outline_of_report(report.pipeline)
+                self._sram_blocks[node] = sum(stage.sram_blocks for stage in report.stages)
             self._note_sender(node)
             self._dead.discard(node)
             self._latest_revision = max(self._latest_revision, report.revision)
@@ -392,8 +402,9 @@ class Situation:
         return replace(self, state=self.state.draft())
 
     def in_focus(self) -> list[Deployment]:
-        deployments = self.state.deployments.values()
-        return [each for each in deployments if self.focus is None or each.id in self.focus]
+        deployments = self.state.deployments
+        names = deployments if self.focus is None else filter(self.focus.__contains__, deployments)
+        return [deployments[name] for name in names]
 
     def outline(self) -> "Situation":
         """Keep who holds what, which is all that a worker is told. It changes far less than the rest."""

@@ -6,11 +6,11 @@ It takes SRAM that the switch's pipeline leaves free. A switch is drained before
 those cells need no reservation, and are in no placement's way.
 """
 
-from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
 from tasuki.fabric import Fabric, Reason
-from tasuki.place import Routing, register_blocks
+from tasuki.place import Network, Routing, register_blocks
+from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, State
 
@@ -23,30 +23,30 @@ def free_sram_blocks(situation: Situation, release: Release) -> Mapping[str, int
     chain = release.chain
     if chain.service.copies == 1 or not chain.stateful_segments:
         return None
-    free = Counter(_beside_the_pipelines(situation))
+    needed_blocks = sum(segment.register_blocks for segment in chain.segments)
+    beside = _beside_the_pipelines(situation.network, situation.observed.sram_blocks)
+    free = {switch: blocks for switch, blocks in beside.items() if blocks < needed_blocks}
     own = {register.id for segment in chain.segments for register in segment.registers}
     for (switch, register), blocks in dict(_cells_kept(situation.state)).items():
         if register not in own:
-            free[switch] -= blocks
-    needed_blocks = sum(segment.register_blocks for segment in chain.segments)
+            free[switch] = free.get(switch, beside.get(switch, 0)) - blocks
     return {switch: blocks for switch, blocks in free.items() if blocks < needed_blocks}
 
 
-def _beside_the_pipelines(situation: Situation) -> Mapping[str, int]:
-    known = situation.known_of_switches()
-    if _beside_the_pipelines not in known:
-        free = known[_beside_the_pipelines] = {}
-        for name, switch in situation.fabric.switches.items():
-            report = situation.observed.reports.get(name)
-            used = sum(stage.sram_blocks for stage in report.stages) if report else 0
-            free[name] = switch.model.stages * switch.model.sram_blocks_per_stage - used
-    found: Mapping[str, int] = known[_beside_the_pipelines]
-    return found
+@cached_while_alive
+def _beside_the_pipelines(network: Network, used_blocks: Mapping[str, int]) -> Mapping[str, int]:
+    return {name: blocks - used_blocks.get(name, 0) for name, blocks in _all_blocks(network).items()}
+
+
+@cached_while_alive
+def _all_blocks(network: Network) -> Mapping[str, int]:
+    switches = network.fabric.switches.items()
+    return {name: each.model.stages * each.model.sram_blocks_per_stage for name, each in switches}
 
 
 def _cells_kept(state: State) -> Iterator[tuple[tuple[str, str], int]]:
     """Yield a switch and a register, with its blocks, wherever the cells may lie outside any pipeline."""
-    for generation in state.generations.values():
+    for generation in state.generations.unusual:
         release = (
             state.release(generation.release) if generation.routing.cells_only or generation.keepers else None
         )

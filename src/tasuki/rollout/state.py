@@ -1,7 +1,7 @@
 """Everything that the control plane stores. A new leader needs this and the nodes' reports, no more."""
 
 import enum
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set, Sized
 from dataclasses import dataclass, field, fields, replace
 from functools import cached_property
 
@@ -22,7 +22,7 @@ from tasuki.place import (
     SidePaths,
 )
 from tasuki.rollout.hardware.records import Machine, Topology
-from tasuki.rollout.indexed import IndexedTable, differ
+from tasuki.rollout.indexed import IndexedTable, differ, inverted, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.run_states import RunState
@@ -352,6 +352,13 @@ class Generation:
     awaits_machine_code: bool = False
     """It has more demand than bytecode can be trusted to carry, and is no repair."""
 
+    @property
+    def is_usual(self) -> bool:
+        """Whether it is committed, with a path for every flow, and holds nothing beyond its own routes."""
+        lacks_paths = self.routing.stranded or self.waits or self.silent_waits
+        holds_more = self.keepers or self.borrows_from or self.routing.cells_only
+        return self.stage is Stage.COMMITTED and not (lacks_paths or holds_more)
+
 
 @dataclass(frozen=True)
 class Node:
@@ -380,7 +387,8 @@ class Node:
 
     @property
     def is_usual(self) -> bool:
-        return self.admin_state is AdminState.IN_SERVICE and not (self.blocked or self.recalled)
+        is_marked = self.blocked or self.recalled or self.probes or self.is_restarting
+        return self.admin_state is AdminState.IN_SERVICE and not is_marked
 
     @cached_property
     def segments(self) -> frozenset[str]:
@@ -461,6 +469,11 @@ class Tally:
     """By each of its generations that a restore has ended, the empty generation that stands for it."""
 
 
+@mapped
+def _tallies_with_queues(tally: Tally) -> Tally | None:
+    return tally if tally.queued_packet_ins or tally.queued_digests else None
+
+
 class Tallies(IndexedTable[str, Tally]):
     """By node."""
 
@@ -468,7 +481,7 @@ class Tallies(IndexedTable[str, Tally]):
     def queues(self) -> Mapping[str, Mapping[str, Tally]]:
         """By deployment, the nodes on which packet-ins or digests wait for its controllers."""
         found: dict[str, dict[str, Tally]] = {}
-        for node, tally in self.items():
+        for node, tally in _tallies_with_queues(self).items():
             for deployment, waiting in (tally.queued_packet_ins or tally.queued_digests).items():
                 if waiting:
                     found.setdefault(deployment, {})[node] = tally
@@ -555,22 +568,20 @@ class Tenant:
     room_share: float = 0.4
 
 
-class Nodes(IndexedTable[str, Node]):
-    def __setitem__(self, name: str, node: Node) -> None:
-        """Carry over the indexes that take a walk of all nodes: a wave changes hundreds, one by one."""
-        unusual, with_segments = vars(self).get("_unusual"), vars(self).get("with_segments")
-        super().__setitem__(name, node)
-        if unusual is not None:
-            self._unusual = unusual = {**unusual, name: node}
-            if node.is_usual:
-                del unusual[name]
-        if with_segments is not None:
-            has_changed = (name in with_segments) != bool(node.pipeline.segments)
-            self.with_segments = with_segments ^ {name} if has_changed else with_segments
+@mapped
+def _unusual_nodes(node: Node) -> Node | None:
+    return None if node.is_usual else node
 
+
+@mapped
+def _nodes_with_segments(node: Node) -> bool | None:
+    return bool(node.pipeline.segments) or None
+
+
+class Nodes(IndexedTable[str, Node]):
     @cached_property
     def _unusual(self) -> Mapping[str, Node]:
-        return {name: node for name, node in self.items() if not node.is_usual}
+        return dict(sorted(_unusual_nodes(self).items()))
 
     @cached_property
     def out_of_service(self) -> Mapping[str, Node]:
@@ -578,33 +589,82 @@ class Nodes(IndexedTable[str, Node]):
         return {name: node for name, node in unusual if node.admin_state is not AdminState.IN_SERVICE}
 
     @cached_property
-    def with_segments(self) -> frozenset[str]:
-        return frozenset(name for name, node in self.items() if node.pipeline.segments)
+    def with_segments(self) -> Set[str]:
+        return _nodes_with_segments(self).keys()
 
     @cached_property
     def blocked(self) -> Mapping[str, Node]:
-        return {name: node for name, node in sorted(self._unusual.items()) if node.blocked}
+        return {name: node for name, node in self._unusual.items() if node.blocked}
 
     @cached_property
     def probing(self) -> frozenset[str]:
-        return frozenset(name for name, node in self.items() if node.probes)
+        return frozenset(name for name, node in self._unusual.items() if node.probes)
 
     @cached_property
     def restarting(self) -> Mapping[str, Node]:
-        return {name: node for name, node in self.items() if node.is_restarting}
+        return {name: node for name, node in self._unusual.items() if node.is_restarting}
 
     @cached_property
     def recalled(self) -> Mapping[str, Node]:
-        return {name: node for name, node in sorted(self._unusual.items()) if node.recalled}
+        return {name: node for name, node in self._unusual.items() if node.recalled}
+
+
+@inverted
+def _generations_by_deployment(generation: Generation) -> Mapping[str, Generation]:
+    return {generation.deployment: generation}
+
+
+@mapped
+def _oldest_first(by_number: Mapping[int, Generation]) -> list[Generation]:
+    return [by_number[number] for number in sorted(by_number)]
+
+
+@inverted
+def _entries_by_node(generation: Generation) -> Mapping[str, Sized]:
+    return generation.routing.entries
+
+
+@mapped
+def _unusual_generations(generation: Generation) -> Generation | None:
+    return None if generation.is_usual else generation
 
 
 class Generations(IndexedTable[int, Generation]):
     @cached_property
-    def by_deployment(self) -> Mapping[str, list[Generation]]:
-        grouped: dict[str, list[Generation]] = {}
-        for generation in self.values():
-            grouped.setdefault(generation.deployment, []).append(generation)
-        return grouped
+    def by_deployment(self) -> IndexedTable[str, list[Generation]]:
+        return _oldest_first(_generations_by_deployment(self))
+
+    @cached_property
+    def unusual(self) -> list[Generation]:
+        """Those that are not `is_usual`, oldest first."""
+        return [self[number] for number in sorted(_unusual_generations(self))]
+
+    @cached_property
+    def entries_by_node(self) -> Mapping[str, Mapping[int, Sized]]:
+        """Each node's route entries, by the number of their generation."""
+        return _entries_by_node(self)
+
+    def on(self, *nodes: str) -> list[Generation]:
+        """List those with route entries on any of these nodes, oldest first."""
+        numbers = set[int]().union(*(self.entries_by_node.get(node, ()) for node in nodes))
+        return [self[number] for number in sorted(numbers)]
+
+
+@inverted
+def _deployments_by_name(deployment: Deployment) -> Mapping[str, Deployment]:
+    return {deployment.name: deployment}
+
+
+@inverted
+def _versions_by_deployment(version: Version) -> Mapping[str, Version]:
+    return {version.deployment: version}
+
+
+class Versions(IndexedTable[str, Version]):
+    """By `version_key`."""
+
+    def of(self, deployment: str) -> Mapping[str, Version]:
+        return _versions_by_deployment(self).get(deployment, {})
 
 
 @dataclass
@@ -620,8 +680,8 @@ class State:
 
     serial: int = 0
     deployments: IndexedTable[str, Deployment] = field(default_factory=IndexedTable)
-    versions: dict[str, Version] = field(default_factory=dict)
-    receipts: dict[str, Receipt] = field(default_factory=dict)
+    versions: Versions = field(default_factory=Versions)
+    receipts: IndexedTable[str, Receipt] = field(default_factory=IndexedTable)
     carried_out: IndexedTable[str, CarriedOut] = field(default_factory=IndexedTable)
     releases: IndexedTable[int, Release] = field(default_factory=IndexedTable)
     generations: Generations = field(default_factory=Generations)
@@ -682,10 +742,8 @@ class State:
 
     def named(self, name: str) -> Deployment | None:
         """Find the deployment that has this name now. Deleted ones keep theirs until they have gone."""
-        for deployment in self.deployments.values():
-            if deployment.name == name and deployment.target is not None:
-                return deployment
-        return None
+        namesakes = _deployments_by_name(self.deployments).get(name, {}).values()
+        return next((each for each in namesakes if each.target is not None), None)
 
     def release(self, serial: int | None) -> Release | None:
         return None if serial is None else self.releases[serial]
@@ -730,6 +788,10 @@ class State:
     def newest_generations(self) -> dict[str, Generation]:
         """Return each deployment's pending generation, or else its current one."""
         return {generation.deployment: generation for generation in self.generations.values()}
+
+    def newest(self, deployment: str) -> Generation | None:
+        generations = self.generations.by_deployment.get(deployment)
+        return generations[-1] if generations else None
 
     def current(self, deployment: str) -> Generation | None:
         """Return the generation that was committed last, and that packets which enter now get."""

@@ -14,9 +14,11 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase, Pipeline
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
 from tasuki.rollout.hardware import restarts
+from tasuki.rollout.indexed import inverted
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
+from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
 from tasuki.rollout.room import (
     Wanted,
     lasting_entries,
@@ -24,6 +26,7 @@ from tasuki.rollout.room import (
     wanted_by,
     wanted_segments,
     wanted_when_empty,
+    wanting,
 )
 from tasuki.rollout.routes import (
     Router,
@@ -120,9 +123,7 @@ def _is_empty(situation: Situation, switch: str) -> bool:
         situation.up(switch) and situation.observed.reports[switch].counting
     ):
         return False
-    for generation in situation.state.generations.values():
-        if switch not in generation.routing.entries:
-            continue
+    for generation in situation.state.generations.on(switch):
         if generation.stage is Stage.PENDING:
             return False
         has_closed = situation.reached(switch, generation, Phase.CLOSED)
@@ -180,7 +181,7 @@ def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
     if not segments:
         message = f"{switch} holds only retired segments, and is being emptied."
         situation.record("reprogramming", message, switches=(switch,))
-    for deployment in state.deployments.values():
+    for deployment in map(state.deployments.__getitem__, sorted(wanting(state, switch))):
         coming = state.next_release(deployment)
         if coming and any(segment.id in added for segment in coming.chain.segments):
             note_moments(situation, deployment.id, coming.version, loading_s=situation.now_s)
@@ -231,7 +232,7 @@ def _end_loading(situation: Situation, switch: str) -> None:
 
 def _are_flows_waiting(situation: Situation) -> bool:
     """Say whether packets are buffered until a switch that is being reprogrammed returns."""
-    laid = situation.state.generations.values()
+    laid = situation.state.generations.unusual
     return any(g.waits and g.routing.stranded for g in laid) and bool(situation.reprogramming())
 
 
@@ -307,7 +308,7 @@ def _awaiting_rest(situation: Situation) -> list[str]:
 def _recall_for_edits(situation: Situation) -> None:
     """Have copies that cannot move loaded before a drain, if an edit needs them or the drain is blocked."""
     state = situation.state
-    for deployment in state.deployments.values():
+    for deployment in unsettled_deployments(state):
         coming = state.next_release(deployment)
         if coming is None or not deployment.is_stuck_on(coming):
             continue
@@ -329,7 +330,7 @@ def _recall_before_first_routes(situation: Situation) -> None:
     """
     state = situation.state
     for deployment in [
-        each for each in state.deployments.values() if state.maintenance and each.lacks_routes
+        each for each in unsettled_deployments(state) if state.maintenance and each.lacks_routes
     ]:
         staying = set(filter(situation.in_service, state.under_maintenance() - state.may_drop()))
         for switch, segment in wanted_by(state.release(deployment.serving), state.next_release(deployment)):
@@ -343,6 +344,8 @@ def _recall_before_first_routes(situation: Situation) -> None:
 def _end_recalls(situation: Situation, wanted: Wanted) -> None:
     """Put recalled switches under maintenance again, once they have done what they were recalled for."""
     state = situation.state
+    if not state.nodes.recalled:
+        return
     recalled = {name: node.recalled[0].code for name, node in state.nodes.recalled.items()}
     done = {s for s in recalled if situation.in_service(s) and not _lacks_a_segment(situation, s, wanted)}
     # Stranded flows may need all of theirs together, and none once they have a path.
@@ -478,18 +481,23 @@ class Necessity(NamedTuple):
 def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[str, list[Necessity]]:
     """List for each of these the segments of which it runs a copy, and the endpoints that it serves."""
     state, needs = situation.state, defaultdict(list)
-    neighbours = {node for switch in switches for node in situation.fabric.neighbours[switch]}
-    for deployment in state.deployments.values():
-        serving = state.release(deployment.serving)
-        if serving is None or deployment.lacks_routes:
-            continue
-        has_a_port_there = any(port.endpoint in neighbours for port in serving.chain.service.ports)
-        if serving.switches.isdisjoint(switches) and not has_a_port_there:
-            continue
+    fabric, users = situation.fabric, _serving_by_host_or_rack(plans_of(state))
+    racks = fabric.endpoints.keys() & set[str]().union(*(fabric.neighbours[switch] for switch in switches))
+    nearby = {name: each for node in (*switches, *racks) for name, each in users.get(node, {}).items()}
+    for _, serving in sorted(nearby.items()):
         for need in _necessities(situation, serving):
             for switch in need.one_of:
                 needs[switch].append(need)
     return needs
+
+
+@inverted
+def _serving_by_host_or_rack(plan: Plan) -> Mapping[str, Release]:
+    if (serving := plan.serving) is None or plan.deployment.lacks_routes:
+        return {}
+    return dict.fromkeys(
+        (*serving.switches, *(port.endpoint for port in serving.chain.service.ports)), serving
+    )
 
 
 def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
@@ -556,8 +564,8 @@ def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
 def _crossing(state: State, switches: list[str]) -> list[Deployment]:
     """List the deployments that need new routes if these switches go, in the order in which they get them."""
     crossing = []
-    for name, newest in sorted(state.newest_generations().items()):
-        if state.current(name) and not newest.routing.lasting.isdisjoint(switches):
+    for name in sorted({generation.deployment for generation in state.generations.on(*switches)}):
+        if state.current(name) and not state.generations_of(name)[-1].routing.lasting.isdisjoint(switches):
             crossing.append(state.deployments[name])
     return crossing
 
@@ -570,7 +578,7 @@ def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
     state, serials = situation.state, set()
     if switch in state.under_maintenance() or rehearsal.granted_switches(situation):
         return frozenset()
-    for deployment in state.deployments.values():
+    for deployment in unsettled_deployments(state):
         coming = state.next_release(deployment)
         if coming and coming.serial != deployment.serving:
             for segment, copy in coming.copies():
@@ -720,7 +728,7 @@ def _to_collect(situation: Situation) -> list[str]:
     """Choose stale switches to join a wave: first those that disturb the fewest, then the oldest."""
     state, switches, policy = situation.state, situation.fabric.switches, situation.policy
     wave = _wave_to_join(situation)
-    rollouts = sum(each.target != each.serving for each in state.deployments.values()) if wave else 0
+    rollouts = sum(each.target != each.serving for each in unsettled_deployments(state)) if wave else 0
     if not wave or rollouts >= policy.fewest_in_a_crowd or not _is_calm(situation):
         return []
     stale = sorted(filter(situation.in_service, stale_switches(state)))
@@ -759,7 +767,7 @@ def _wave_to_join(situation: Situation) -> set[str]:
     if not all(state.node(s).pipeline.segments for s in situation.switches_in(AdminState.REPROGRAMMING)):
         return set()
     wave: set[str] = set()
-    for deployment in state.deployments.values():
+    for deployment in unsettled_deployments(state):
         if deployment.target not in (None, deployment.serving):
             wave |= loading & state.target(deployment).switches
     return wave

@@ -17,6 +17,7 @@ from tasuki.rollout import intent, rest, spreading, trading
 from tasuki.rollout.admission import Admission, Move, Subject, place_move
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker
+from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State, version_key
@@ -422,7 +423,7 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
 def forget_what_is_unstuck(situation: Situation) -> None:
     """Withdraw the report that a release cannot move, once it no longer has to."""
     state = situation.state
-    for deployment in [each for each in state.deployments.values() if each.stuck]:
+    for deployment in [each for each in unsettled_deployments(state) if each.stuck]:
         goes_first = deployment.serving is not None and not deployment.paused
         if goes_first and deployment.stuck_release == deployment.interim:
             # It went ahead of the target only to get there sooner, and must not hold that back for good.

@@ -58,7 +58,7 @@ async def _numbers_in_use(switch: Switch) -> dict[str, set[int]]:
     """
     while True:
         deployment, types = switch.deployment, _StringTypes()
-        kept = [each for each in switch.leader.state.versions.values() if each.deployment == deployment.id]
+        kept = list(switch.leader.state.versions.of(deployment.id).values())
         found = await switch.leader.entries.read_each(deployment, _present_entries)
         for version in kept:
             with contextlib.suppress(NotFoundError):  # What is damaged in the store cannot come back.

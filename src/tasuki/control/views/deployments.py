@@ -184,7 +184,7 @@ def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.
 
 
 def versions(state: State, shown: Deployment) -> list[api.Version]:
-    kept = (version for version in state.versions.values() if version.deployment == shown.id)
+    kept = state.versions.of(shown.id).values()
     return [_version(version) for version in sorted(kept, key=lambda v: v.number)]
 
 

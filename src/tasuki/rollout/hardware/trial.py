@@ -187,7 +187,9 @@ def _foretell(
 
 def _for_a_worker(situation: Situation) -> State:
     """Return a state that names its fabric, and lacks what no trial reads."""
-    state = replace(situation.state, events=IndexedTable(), receipts={}, tallies=Tallies(), totals={})
+    state = replace(
+        situation.state, events=IndexedTable(), receipts=IndexedTable(), tallies=Tallies(), totals={}
+    )
     state.carried_out = IndexedTable()
     state.set_topology(changes.topology_of(situation))
     return state
