@@ -1,7 +1,7 @@
 """The real reconciler over instant nodes, on one core, with the clock of a machine that has cores to spare.
 
-The leader's processor time moves the clock. A worker's job runs at once, on a mirror as in a real worker, and
-its outcome arrives after the processor time that it took. So jobs overlap as if each had a core.
+The leader's processor time moves the clock. A worker's job runs at once, in a process of its own, and its
+outcome arrives after the processor time that it took. So jobs overlap as if each had a core.
 """
 
 import heapq
@@ -10,14 +10,12 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
-from multiprocessing.reduction import ForkingPickler
 
 from benchmarks.creep.nodes import InstantNodes
+from benchmarks.creep.workers import Worker
 from tasuki.control import ledger
-from tasuki.control.mirrors import Changes, Mirror, Sent, Update
 from tasuki.control.workers import MOST_ROUTERS
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.forwarding import NodeConfig, NodeReport
@@ -33,9 +31,7 @@ from tasuki.rollout import (
     Receipt,
     Reconciler,
     RouteBatch,
-    RouteJob,
     Situation,
-    SituationJob,
     State,
     Submission,
     intent,
@@ -47,13 +43,6 @@ SAVE_S = 0.009
 """What a commit to etcd takes."""
 ROUND_TRIP_S = 0.01
 """From the leader to a node, and back."""
-
-
-@dataclass
-class _Worker:
-    mirror: Mirror
-    sent: Sent = field(default_factory=Sent)
-    free_s: float = 0.0
 
 
 class Cluster:
@@ -70,7 +59,7 @@ class Cluster:
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._inbox: list[reconciler.Input] = []
         self._is_woken = False
-        self._workers: dict[str, list[_Worker]] = defaultdict(list)
+        self._workers: dict[str, list[Worker]] = defaultdict(list)
         self._submitted: dict[int, Build] = {}
         self.answers: dict[int, object] = {}
         for name in fabric.neighbours:
@@ -209,41 +198,18 @@ class Cluster:
     def _work(self, kind: str, job: reconciler.Job) -> tuple[object, float]:
         worker = self._take_worker(kind)
         with self._as_leader():
-            request = ForkingPickler.dumps(_request_for(job, worker.sent))
-        began_s = time.thread_time()
-        outcome = pickle.loads(request)(worker.mirror, self.network)
-        reply, took_s = ForkingPickler.dumps(outcome), time.thread_time() - began_s
+            request = worker.request_for(job)
+        reply, took_s = worker.run(request)
         self.spent_s[kind] += took_s
         self.counts[f"jobs of {kind}"] += 1
         worker.free_s = max(worker.free_s, self.now_s) + took_s
         with self._as_leader():
             return pickle.loads(reply), worker.free_s - self.now_s
 
-    def _take_worker(self, kind: str) -> _Worker:
+    def _take_worker(self, kind: str) -> Worker:
         pool = self._workers[kind]
         if idle := [each for each in pool if each.free_s <= self.now_s]:
             return max(idle, key=lambda each: each.free_s)
         if len(pool) < MOST_ROUTERS:
-            pool.append(_Worker(Mirror(self.network)))
+            pool.append(Worker(self.network))
         return min(pool, key=lambda each: each.free_s)
-
-
-def _request_for(job: reconciler.Job, sent: Sent) -> Callable[[Mirror, Network], object]:
-    match job:
-        case SituationJob(outline, work):
-            return partial(_work_on, sent.update_to(outline), work)
-        case RouteBatch(charges, jobs):
-            return partial(_route, sent.update_charges_to(charges), jobs)
-    return partial(_run, job)
-
-
-def _work_on(update: Update, work: Callable[[Situation], object], mirror: Mirror, _: Network) -> object:
-    return work(mirror.after(update))
-
-
-def _route(changes: Changes, jobs: tuple[RouteJob, ...], mirror: Mirror, network: Network) -> object:
-    return RouteBatch(mirror.charges_after(changes), jobs).run(network)
-
-
-def _run(job: reconciler.Job, _: Mirror, network: Network) -> object:
-    return job.run(network)
