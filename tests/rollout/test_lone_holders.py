@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.fabric import Fabric, StageUse
 from tasuki.rollout import AdminState, Totals, intent, standbys
-from tests.rollout.scenario import Scenario
+from tests.rollout.scenario import Scenario, observed_with
 from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_full_links import fabric
 
@@ -122,11 +122,8 @@ def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
     situation, standby = cluster.situation, holders(cluster)[1]
     model = cluster.fabric.switches[standby].model
     used = StageUse(sram_blocks=model.stages * model.sram_blocks_per_stage - 1 - spare_blocks)
-    reports = {
-        **situation.observed.reports,
-        standby: replace(situation.observed.reports[standby], stages=(used,)),
-    }
-    situation = replace(situation, observed=type(situation.observed)(reports=reports))
+    report = replace(situation.observed.reports[standby], stages=(used,))
+    situation = replace(situation, observed=observed_with(situation, {standby: report}))
     own = situation.state.target(cluster.deployment("a"))
     other = replace(own, build=cluster.build("c", "X", blocks=1))
     assert standby not in standbys.free_sram_blocks(situation, own)
