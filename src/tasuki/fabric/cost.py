@@ -20,8 +20,8 @@ def table_blocks(table: p4.Table, program: p4.Program) -> tuple[int, int]:
     """(SRAM blocks, TCAM blocks)."""
     if not table.keys:
         return 0, 0
-    key_bits = sum(program.bits(key.field) for key in table.keys)
-    widest_action_bits = max((sum(p.bits for p in a.parameters) for a in table.actions), default=0)
+    key_bits = sum([program.bits(key.field) for key in table.keys])
+    widest_action_bits = max([sum([p.bits for p in a.parameters]) for a in table.actions], default=0)
     data_bits = widest_action_bits + _ENTRY_OVERHEAD_BITS
     if all(key.kind == "exact" for key in table.keys):
         return _blocks(table.max_size * (key_bits + data_bits), SRAM_BLOCK_BITS), 0

@@ -4,6 +4,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from tasuki.records import Record
+
 
 class StageUse(NamedTuple):
     """What is taken in one stage. A switch's use is a tuple of these, which may stop short."""
@@ -14,8 +16,7 @@ class StageUse(NamedTuple):
     arrays: int = 0
 
 
-@dataclass(frozen=True, slots=True)
-class TableNeed:
+class TableNeed(Record, frozen=True):
     """`after` holds (index of an earlier table, stages between its last and this one's first).
 
     Glue is left out, and what passes through it is folded into `after`.
@@ -27,8 +28,7 @@ class TableNeed:
     after: tuple[tuple[int, int], ...] = ()
 
 
-@dataclass(frozen=True, slots=True)
-class ArrayNeed:
+class ArrayNeed(Record, frozen=True):
     name: str
     sram_blocks: int
 

@@ -5,7 +5,7 @@ the greatest growth, and every packet that is not dropped gains the least.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from tasuki.p4.expressions import VALID
 from tasuki.p4.program import (
@@ -28,6 +28,7 @@ from tasuki.p4.statements import (
     SetInvalid,
     SetValid,
     ShiftStack,
+    Statement,
     Truncate,
     flatten,
 )
@@ -74,20 +75,34 @@ def _deparsed_bytes(program: Program) -> Counter[str]:
 
 
 def _all_steps(program: Program) -> Iterator[ParserStep]:
+    has_varbits = _has_varbits(program)
     for state in program.parser.states.values():
         yield from state.steps
     for table in program.tables().values():
         for action in table.actions:
-            yield from flatten(action.body)
+            yield from _reshaping(action, has_varbits)
+
+
+def _has_varbits(program: Program) -> bool:
+    return any(header.has_varbit for header in program.headers.values())
+
+
+def _reshaping(action: Action, has_varbits: bool) -> Sequence[Statement]:
+    """Return the statements that may change the length of a packet. Most assignments cannot."""
+    code = action.footprint
+    return code.statements if has_varbits or VALID in [field.name for field in code.writes] else code.others
 
 
 def _most_on_one_path(program: Program, pipeline: Pipeline, sizes_bytes: Counter[str]) -> int:
+    has_varbits = _has_varbits(program)
     from_here: dict[str | None, int] = {None: 0}
     for node in reversed(list(pipeline.nodes.values())):
         own_bytes = 0
         for action in node.actions if isinstance(node, Table) else ():
-            added = set(_added_headers(program, flatten(action.body)))
-            own_bytes = max(own_bytes, sum(sizes_bytes[name] for name in added))
+            if steps := _reshaping(action, has_varbits):
+                own_bytes = max(
+                    own_bytes, sum(sizes_bytes[name] for name in {*_added_headers(program, steps)})
+                )
         from_here[node.name] = own_bytes + max((from_here[each] for each in node.successors), default=0)
     return from_here[pipeline.start]
 
@@ -105,6 +120,8 @@ def _on_every_path(pipeline: Pipeline) -> set[str]:
 
 
 def _with_action(action: Action, later: set[str]) -> set[str]:
+    if not action.footprint.others:
+        return later
     own = {step.header for step in action.body if isinstance(step, SetValid)}
     return own if Exit() in flatten(action.body) else own | later
 

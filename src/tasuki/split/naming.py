@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
+from msgspec import structs
+
 from tasuki import p4
 from tasuki.split.parsing import PREFIX
 
@@ -62,12 +64,16 @@ def _renamed(pipeline: p4.Pipeline, names: dict[str, str]) -> p4.Pipeline:
     nodes: list[p4.Node] = []
     for node in pipeline.nodes.values():
         if isinstance(node, p4.Conditional):
-            nodes.append(replace(node, true_next=onward(node.true_next), false_next=onward(node.false_next)))
+            nodes.append(
+                structs.replace(node, true_next=onward(node.true_next), false_next=onward(node.false_next))
+            )
         elif node.name in names and node.default:
-            action = replace(node.action(node.default.action), name=names[node.name])
+            action = structs.replace(node.action(node.default.action), name=names[node.name])
             following = onward(node.next_after(node.default.action, hit=False))
             call = p4.Call(action.name)
-            nodes.append(replace(node, name=action.name, actions=(action,), default=call, next=following))
+            nodes.append(
+                structs.replace(node, name=action.name, actions=(action,), default=call, next=following)
+            )
         else:
-            nodes.append(replace(node, next=redirected(node, onward)))
+            nodes.append(structs.replace(node, next=redirected(node, onward)))
     return p4.Pipeline(onward(pipeline.start), {node.name: node for node in nodes})

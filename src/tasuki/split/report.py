@@ -9,7 +9,7 @@ from tasuki import p4
 from tasuki.fabric import Reason
 from tasuki.fabric.cost import members
 from tasuki.split.carry import Abstraction, Part
-from tasuki.split.dataflow import REMEMBERED, Term, Unit
+from tasuki.split.dataflow import REMEMBERED, Term
 from tasuki.split.emit import received_fields
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
@@ -100,29 +100,17 @@ def envelope_over_budget(program: p4.Program, limits: Limits) -> Reason:
 def _described(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, CarriedValue]:
     flow, layout = abstraction.flow, later[0].incoming
     tables = {unit.number: unit.table.name for unit in flow.units}
-    readers, received = _first_readers(abstraction, later), received_fields(layout, flow.program)
+    received = received_fields(layout, flow.program)
+    to_come = sum({1 << unit.number for part in later for unit in part.units})
     described = {}
     for coding in (value for value in layout.values if value.bits):
         term = coding.term
         makers = (tables[number] for number in members(term.origins) if number in tables)
         writers = tuple(islice(makers, MOST_NAMED_TABLES))[::-1]
-        its_readers = tuple(tables[number] for number in readers[term])
+        readers = sorted(members(abstraction.reading_units.get(term, 0) & to_come))
+        its_readers = tuple(tables[number] for number in readers[:MOST_NAMED_TABLES])
         described[term] = CarriedValue(_name_of(term), coding.bits, writers, its_readers, received[term])
     return described
-
-
-def _first_readers(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, list[int]]:
-    """For each point, the first few units of these parts that read it, by themselves or through glue."""
-    to_come = {unit.number for part in later for unit in part.units}
-    readers: dict[Term, list[int]] = defaultdict(list)
-    for node, reads in zip(reversed(abstraction.nodes), reversed(abstraction.reads), strict=True):
-        if isinstance(node, Unit):
-            own = [node.number] * (node.number in to_come)
-        else:
-            own = [number for point in node for number in readers[point]]
-        for point in reads if own else ():
-            readers[point] = sorted({*own, *readers[point]})[:MOST_NAMED_TABLES]
-    return readers
 
 
 def _name_of(term: Term) -> str:

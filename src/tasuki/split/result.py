@@ -5,6 +5,7 @@ from typing import Literal, get_args
 
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.p4 import Field
+from tasuki.records import Record
 
 Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]
@@ -51,8 +52,7 @@ class RegisterShape:
     writes_per_packet: int = field(default=1, compare=False)
 
 
-@dataclass(frozen=True, slots=True)
-class CarriedValue:
+class CarriedValue(Record, frozen=True):
     """One value on a cut: its name in the source, its bits in the packet, and the tables concerned.
 
     Those are the last few that it is made by, and the first few that read it.

@@ -403,7 +403,7 @@ def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Spl
 
 
 def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
-    tables = (replace(unit.table, next=None, source="") for unit in abstraction.flow.units)
+    tables = (msgspec.structs.replace(unit.table, next=None, source="") for unit in abstraction.flow.units)
     return {table.name: zlib.crc32(msgspec.json.encode(table)) for table in tables}
 
 

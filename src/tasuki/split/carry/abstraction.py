@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 from tasuki import p4
 from tasuki.fabric import array_need, needs_of, table_blocks
@@ -30,7 +31,7 @@ Node = Unit | list[Term]
 OUTPUT = "the output"
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Abstraction:
     """`nodes[i]` is `problem.units[i]`. The last stands for the packet's leaving, and follows all others.
 
@@ -46,6 +47,18 @@ class Abstraction:
     reads: list[dict[Term, Use]]
     pricing: Pricing
     problem: search.Problem
+
+    @cached_property
+    def reading_units(self) -> dict[Term, int]:
+        """For each point, the units that read it, by themselves or through glue, as bits by their numbers."""
+        readers: dict[Term, int] = {}
+        for node, reads in zip(reversed(self.nodes), reversed(self.reads), strict=True):
+            own = 1 << node.number if isinstance(node, Unit) else 0
+            for point in node if isinstance(node, list) else ():
+                own |= readers.get(point, 0)
+            for point in reads:
+                readers[point] = readers.get(point, 0) | own
+        return readers
 
     def repriced(self, witnesses: Sequence[Witness]) -> search.Problem:
         """Return the problem as it is priced once these packets, and all given before, are samples too."""
@@ -140,9 +153,10 @@ class _Builder:
 
     def _frontier(self, uses: Iterable[Use], own: int = 0) -> dict[Term, Use]:
         """The points and parsed values that these uses come to, less the `own` unit's."""
+        codings = self.points.codings
 
         def is_input(term: Term) -> bool:
-            return term.kind == "parsed" or (term in self.points.codings and not term.origins & own)
+            return term.kind == "parsed" or (term in codings and not term.origins & own)
 
         return {term: use for term, use in Demand(uses, is_input).uses.items() if is_input(term)}
 

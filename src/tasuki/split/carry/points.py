@@ -9,7 +9,7 @@ a rewritten field becomes a point, and to send that point is to commit the edit.
 from collections import Counter
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
-from typing import NamedTuple
+from itertools import chain
 
 from tasuki.split.carry.coding import Coding, coding_of
 from tasuki.split.carry.samples import facts_about_headers
@@ -28,12 +28,8 @@ from tasuki.split.result import Pass
 
 _LEAST_GAIN = 1.125
 
-
-class _Bits(NamedTuple):
-    """Of the points and overwritable fields that a term is made of: their bits, and its share of them."""
-
-    whole: int
-    share: float
+_NeededOperands = dict[Term, tuple[Term, ...]]
+"""Every term that is needed, operands first, with its `needed_operands`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,84 +46,88 @@ class Points:
     codings: dict[Term, Coding]
     inputs: dict[Term, frozenset[Term]]
     partial: set[Term]
+    facts_about_headers: list[Term]
 
 
 def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     frame = Frame(flow, in_place="park" in passes)
     uses = [unit.uses for unit in flow.units] + [(*flow.departure.uses(), *frame.kept())]
     demand = Demand(use for some in uses for use in some)
-    users = Counter(term for some in uses for term in {use.term for use in some})
-    users.update(operand for use in demand.uses.values() for operand in set(needed_operands(use)))
-    interim = _interim_terms(demand, users)
+    needed = {term: needed_operands(demand.uses[term]) for term in in_order(demand.uses)}
+    users = Counter(chain(*({use.term for use in some} for some in uses), *map(set, needed.values())))
+    recomputes, narrows = "recompute" in passes, "narrow" in passes
+    interim = _interim_terms(needed, users) if recomputes else set()
     codings: dict[Term, Coding] = {}
     inputs: dict[Term, frozenset[Term]] = {}
-    made_of: dict[Term, _Bits] = {}
-    for term in in_order(demand.uses):
-        operands = [each for each in dict.fromkeys(needed_operands(demand.uses[term])) if each in demand.uses]
-        inputs[term] = frozenset().union(*(inputs[operand] for operand in operands))
-        is_wide_choice = term.kind == "?" and term.ones != 1
-        made_of[term] = _Bits(
-            sum(
-                made_of[each].whole for each in operands if not (is_wide_choice and each is term.operands[0])
-            ),
-            sum(made_of[operand].share / users[operand] for operand in operands),
-        )
-        if term.has_params or demand.bits(term) < 0 or (term in interim and "recompute" in passes):
+    # Of the nearest points and overwritable fields that a term is made of: their bits, and its share of them.
+    made_of: dict[Term, tuple[int, float]] = {}
+    for term, all_operands in needed.items():
+        nearest, whole_bits, share_bits, is_leaf = NO_FACTS, 0, 0.0, True
+        for operand in dict.fromkeys(all_operands):
+            if operand in needed:
+                nearest, is_leaf = nearest | inputs[operand] if nearest else inputs[operand], False
+                share_bits += made_of[operand][1] / users[operand]
+                if not (term.kind == "?" and term.ones != 1 and operand is all_operands[0]):
+                    whole_bits += made_of[operand][0]
+        inputs[term], made_of[term] = nearest, (whole_bits, share_bits)
+        if not (is_leaf or term.portable) or term.has_params or demand.bits(term) < 0 or term in interim:
             continue
-        coding = coding_of(term, demand, narrow="narrow" in passes)
-        if not operands:
+        coding = coding_of(term, demand, narrow=narrows)
+        if is_leaf:
             is_point = term.kind in ("result", "arrival")
-        elif "recompute" in passes:
-            is_point = term.portable and bool(inputs[term]) and _saves_bits(coding, made_of[term])
+        elif recomputes:
+            is_point = bool(nearest) and _saves_bits(coding, whole_bits, share_bits)
         else:
-            is_point = term.portable and bool(term.label or (term.kind == "?" and term.origins))
+            is_point = bool(term.label or (term.kind == "?" and term.origins))
         if is_point:
             codings[term], inputs[term] = coding, frozenset({term})
-        if is_point or any(frame.occupied(coding.use)):
-            made_of[term] = _Bits(coding.bits, coding.bits)
-    partial = _partial_terms(demand)
-    return Points(frame, dict(_flags(flow, demand, partial)), codings, inputs, partial)
+        if is_point or (is_leaf and any(frame.occupied(coding.use))):
+            made_of[term] = coding.bits, coding.bits
+    partial, facts = _partial_terms(needed, demand), facts_about_headers(flow)
+    flags = dict(_flags([*facts, flow.departure.forwarded], demand, partial))
+    return Points(frame, flags, codings, inputs, partial, facts)
 
 
-def _partial_terms(demand: Demand) -> set[Term]:
+def _partial_terms(needed: _NeededOperands, demand: Demand) -> set[Term]:
     """The terms that need more than the program does, to be right in all packets that have their headers.
 
     They would need an arm of a selection that the program never takes, and which may have been pruned.
     """
     relied_on: dict[Term, Facts] = {}
-    partial = set()
-    for term in in_order(demand.uses):
-        care, operands = demand.uses[term].care, needed_operands(demand.uses[term])
-        facts = NO_FACTS.union(*(relied_on.get(operand, NO_FACTS) for operand in operands))
-        if operands != term.operands:
+    for term, operands in needed.items():
+        facts = NO_FACTS
+        for operand in operands:
+            if operand in relied_on:
+                facts |= relied_on[operand]
+        if len(operands) < len(term.operands):
             facts |= {operands[0], operands[0].opposite or operands[0]}
-        relied_on[term] = facts & care
-        if relied_on[term] - validity_facts(relied_on[term]):
-            partial.add(term)
-    return partial
+        if facts and (facts := facts & demand.uses[term].care):
+            relied_on[term] = facts
+    return {term for term, facts in relied_on.items() if facts - validity_facts(facts)}
 
 
-def _saves_bits(coding: Coding, made_of: _Bits) -> bool:
+def _saves_bits(coding: Coding, whole_bits: int, share_bits: float) -> bool:
     """What a field held counts all its operands' bits, since their other users mostly came before it."""
-    if coding.term.label and made_of.whole >= coding.bits + max(1, coding.bits // 2):
-        return True
-    return made_of.share > _LEAST_GAIN * coding.bits
+    bits = coding.bits
+    return share_bits > _LEAST_GAIN * bits or (
+        bool(coding.term.label) and whole_bits >= bits + max(1, bits // 2)
+    )
 
 
-def _interim_terms(demand: Demand, users: Counter[Term]) -> set[Term]:
+def _interim_terms(needed: _NeededOperands, users: Counter[Term]) -> set[Term]:
     """The arms of selections that nothing else uses, where the selection waits for no later table."""
     interim = set()
-    for term in (term for term in demand.uses if term.kind == "?" and term.label and term.portable):
-        last_unit, is_decided = term.origins.bit_length(), needed_operands(demand.uses[term]) != term.operands
+    for term in (term for term in needed if term.kind == "?" and term.label and term.portable):
+        last_unit, is_decided = term.origins.bit_length(), needed[term] != term.operands
         for arm in () if is_decided else term.operands[1:]:
             if arm.operands and users[arm] == 1 and arm.origins.bit_length() == last_unit:
                 interim.add(arm)
     return interim
 
 
-def _flags(flow: Dataflow, demand: Demand, partial: set[Term]) -> Iterator[tuple[Term, Coding]]:
+def _flags(facts: list[Term], demand: Demand, partial: set[Term]) -> Iterator[tuple[Term, Coding]]:
     """Tables yield only what the program reads, so a fact that it never uses cannot be had."""
-    for fact in (*facts_about_headers(flow), flow.departure.forwarded):
+    for fact in facts:
         if fact.origins and fact.portable and fact in demand.uses and fact not in partial:
             flag = coding_of(fact, demand, narrow=True)
             yield from ((each, flag) for each in (fact, fact.opposite) if each)

@@ -7,6 +7,7 @@ run. A rewritten field's new value then takes the same room, so an edit of a hea
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cache
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,11 +40,12 @@ class Pricing:
         self._output = len(reads) - 1
         self._wanted: dict[Term, dict[int, Use]] = defaultdict(dict)
         for reader, uses in enumerate(reads):
-            occupied = Demand(field for use in uses.values() for field in points.frame.occupied(use)).uses
+            parsed = [use for term, use in uses.items() if term.kind == "parsed"]
+            occupied = Demand(chain(*map(points.frame.occupied, parsed))).uses if parsed else {}
             for term, use in {**uses, **occupied}.items():
                 if term in points.codings or term in occupied:
                     self._wanted[term][reader] = use
-        self._samples = Samples(flow)
+        self._samples = Samples(flow, points.facts_about_headers)
         self._where = cache(self._samples.where)
         self._witnesses: list[Witness] = []
         self._always_sent: dict[Term, int] = defaultdict(int)
@@ -99,7 +101,9 @@ class Pricing:
     def _needed(self, use: Use) -> int:
         """A link cannot go by what tables decide after the value has been made."""
         last_unit = use.term.origins.bit_length()
-        decided = frozenset(fact for fact in use.care if fact.origins.bit_length() <= last_unit)
+        decided = frozenset(
+            [fact for fact in use.care & self._samples.settled if not fact.origins >> last_unit]
+        )
         return self._where(decided) & self._where(use.term.support) | self._always_sent[use.term]
 
     def _point_values(self, coding: Coding) -> Iterator[search.Value]:
@@ -128,7 +132,7 @@ class Pricing:
                 samples: dict[int, int] = defaultdict(int)
                 for reader in readers:
                     needed = present
-                    for fact in filter(self._samples.settles, wanted[reader].care):
+                    for fact in wanted[reader].care & self._samples.settled:
                         # Where the reader does not care, the field is free once that has been decided.
                         deciders = [self._writer.get(p, -1) for p in self._points.inputs.get(fact, ())]
                         if max(deciders, default=-1) < reader:
@@ -143,9 +147,11 @@ class Pricing:
 
 def _partition(wanted: Mapping[int, int]) -> dict[_Readers, int]:
     """From each reader's set, of bits or of samples, to the part that exactly each set of readers wants."""
-    parts: dict[_Readers, int] = {(): -1}
+    if len(distinct := set(wanted.values())) == 1:
+        return {tuple(wanted): common} if (common := distinct.pop()) else {}
+    parts: list[tuple[_Readers, int]] = [((), -1)]
     for reader, own in wanted.items():
-        divided = [((*readers, reader), part & own) for readers, part in parts.items()]
-        divided += [(readers, part & ~own) for readers, part in parts.items()]
-        parts = {readers: part for readers, part in divided if part}
-    return {readers: part for readers, part in parts.items() if readers}
+        divided = [((*readers, reader), shared) for readers, part in parts if (shared := part & own)]
+        others = ~own
+        parts = divided + [(readers, rest) for readers, part in parts if (rest := part & others)]
+    return {readers: part for readers, part in parts if readers}

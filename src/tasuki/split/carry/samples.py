@@ -40,19 +40,20 @@ _LOW_BITS = 0xFFFFFFFF
 _OPEN = -1
 
 _Column = NDArray[np.int64]
+"""A term's value in each sample. Those of facts are held in single bytes, which is many times quicker."""
 
 
 class Samples:
     """A set of samples is an integer with a bit for each. `added` has the set for each packet of `add`."""
 
-    def __init__(self, flow: Dataflow) -> None:
+    def __init__(self, flow: Dataflow, facts: Sequence[Term]) -> None:
         self._flow, self._random = flow, np.random.default_rng(0)
         shapes = _shapes(flow)
         repeats = _SAMPLES_OF_EACH * _SHAPES // len(shapes) if flow.validities else 1
         self._shapes, self._size = shapes, len(shapes) * repeats
         self._idleness = self._random.choice(_SHARES_THAT_DO_NOTHING, self._size)
 
-        self._facts = facts = facts_about_headers(flow)
+        self._facts = facts
         self._columns: dict[Term, _Column] = {}
         self._draws: dict[Term, _Column] = {}
         cone, tested = _cone_of(facts)
@@ -96,24 +97,22 @@ class Samples:
     def _settle_facts(self) -> None:
         facts = self._facts
         truth = np.array([self._columns[fact] != 0 for fact in facts], bool).reshape(len(facts), self._size)
-        drawn = truth.T[: self._drawn_size]
+        drawn = np.ascontiguousarray(truth.T[: self._drawn_size])
         distinct = sorted({row.tobytes(): number for number, row in enumerate(drawn)}.values())
         firsts = range(len(distinct), len(distinct) + self._size - self._drawn_size, _SAMPLES_OF_A_PACKET)
         self.added = [all_bits(_SAMPLES_OF_A_PACKET) << first for first in firsts]
         distinct += range(self._drawn_size, self._size)
         self.count, self.every = len(distinct), (1 << len(distinct)) - 1
-        self._truth = {fact: self._columns[fact][distinct] != 0 for fact in facts}
+        self._truth = dict(zip(facts, truth.take(distinct, axis=1), strict=True))
         self._holds = {fact: as_set(truth) for fact, truth in self._truth.items()}
         self._holds |= {f.opposite: self.every & ~self._holds[f] for f in facts if f.opposite}
-
-    def settles(self, fact: Term) -> bool:
-        return fact in self._holds
+        self.settled = frozenset(self._holds)
 
     def where(self, facts: Facts) -> int:
         """The samples in which all of the facts may hold."""
         found = self.every
-        for fact in facts:
-            found &= self._holds.get(fact, self.every)
+        for fact in facts & self.settled:
+            found &= self._holds[fact]
         return found
 
     def total(self, amounts: Iterable[tuple[Term, int]]) -> _Column:
@@ -141,10 +140,13 @@ class Samples:
         self, cone: Sequence[Term], tested: Mapping[Term, set[int]], parents: _Column | None
     ) -> None:
         """A sample that has another for its parent draws only a few things anew, and so gets farther."""
+        is_child = parents != np.arange(self._size) if parents is not None else False
         for term in cone:
             header = _header_of(term)
             if _is_followed(term):
                 self._columns[term] = self._computed(term)
+            elif parents is not None and term not in self._draws:
+                continue
             elif term.kind == "const" or _is_exit(term):
                 self._columns[term] = np.full(self._size, term.value & _LOW_BITS)
             elif header in self._flow.parser_facts.contexts:
@@ -152,16 +154,17 @@ class Samples:
             else:
                 drawn = self._drawn(term, tested[term])
                 if parents is not None:
-                    is_child = parents != np.arange(self._size)
                     mutates = is_child & (self._random.random(self._size) < _MUTATION)
                     drawn = np.where(mutates, drawn, self._draws[term][parents])
                 self._draws[term], self._columns[term] = drawn, drawn * self._possible(term)
+            if term.ones in (0, 1):
+                self._columns[term] = self._columns[term].astype(np.int8, copy=False)
 
     def _computed(self, term: Term) -> _Column:
         operands = [self._columns[operand] for operand in term.operands]
         match term.kind:
             case "?":
-                return np.where(operands[0] != 0, operands[1], operands[2])
+                return operands[2] + (operands[0] != 0) * (operands[1] - operands[2])
             case "among":
                 return sum((operands[0] == value & _LOW_BITS for value in term.values), operands[0] * 0)
             case "not":

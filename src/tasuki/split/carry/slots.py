@@ -79,14 +79,18 @@ class Frame:
 
 def best_matched(flow: Dataflow, frame: Frame, values: Iterable[Coding]) -> Matched | None:
     """The header whose matched bits these values gain most from."""
-    values = list(values)
+    valid_bits = {flow.parsed[p4.valid(header)] for header in flow.parser_facts.contexts}
+    wanted_bits = dict.fromkeys(valid_bits, 0)
+    for value in values:
+        for valid in valid_bits & value.when:
+            wanted_bits[valid] += value.bits
     best, most_bits = None, 0
     for header, context in sorted(flow.parser_facts.contexts.items()):
         valid = flow.parsed[p4.valid(header)]
         widest = dict(sorted(context.matched, key=lambda m: (m[0], m[1].mask.bit_count(), m[1].mask)))
         usable = {f: m for f, m in widest.items() if m.mask and _is_plain(f, flow) and f not in frame.choices}
         slots = tuple(Slot(f, m.mask, m.value) for f, m in usable.items())
-        bits = min(free_bits(slots), sum(value.bits for value in values if valid in value.when))
+        bits = min(free_bits(slots), wanted_bits[valid])
         if bits > most_bits:
             best, most_bits = Matched(valid, slots), bits
     return best

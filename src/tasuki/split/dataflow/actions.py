@@ -5,7 +5,7 @@ number. A term that needs an argument, an array or more than glue is *settled*: 
 of the table, which stands for it from then on. So whatever outlives the table can be computed without it.
 """
 
-from collections import ChainMap, Counter
+from collections import ChainMap
 from collections.abc import Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field
 
@@ -103,7 +103,9 @@ class Fields:
 
     def evaluate(self, expression: p4.Expression, arguments: Sequence[Term] = ()) -> Term:
         if isinstance(expression, p4.Field):
-            term, kind = self._content(expression, self.seen(expression)), self.program.type_of(expression)
+            term, kind = self.seen(expression), self.program.type_of(expression)
+            if kind.varbit:
+                term = self._parsed.content(term)
             return (
                 self.terms.apply("two_comp_mod", term, self.terms.const(kind.bits)) if kind.signed else term
             )
@@ -138,7 +140,7 @@ class ActionRun(Fields):
     def __init__(self, at: Fields, results: Results, ledger: Ledger, arguments: Sequence[Term]) -> None:
         super().__init__(at.program, at.terms, at._parsed, at._written, at.facts)
         self._results, self._ledger, self._arguments = results, ledger, arguments
-        self._writes: Counter[p4.Field] = Counter()
+        self._writes: dict[p4.Field, int] = {}
         self._settled: dict[Term, Term] = {}
         self._sizes: dict[Term, int] = {}
         self.changes: Changes = {}
@@ -147,15 +149,13 @@ class ActionRun(Fields):
 
     def read(self, of: p4.Field) -> Term:
         term = self.changes.get(of)
-        return super().read(of) if term is None else term
+        return assuming(self.before(of), self.facts) if term is None else term
 
     def run(self, body: Iterable[p4.Statement]) -> None:
         for statement in body:
             match statement:
-                case p4.Assign(target, p4.Field() as source) if self.program.type_of(target).varbit:
-                    self.changes[target] = self.read(source)
-                case p4.Assign(target, value):
-                    self._assign(target, value)
+                case p4.Assign():
+                    self._assign(statement.target, statement.value)
                 case p4.Drop():
                     self.changes[p4.EGRESS_SPEC] = self.terms.const(p4.DROP_PORT)
                     if group := self.program.intrinsic(p4.MCAST_GRP):
@@ -181,18 +181,22 @@ class ActionRun(Fields):
         """A field that is worked out from its own header's is worked out twice, for a valid header and for an
         invalid one. Mostly nobody reads the second, and then what the header remembers need not cross.
         """
-
-        def value(given: bool | None) -> Term:
-            self.assumed_valid = {} if given is None else {target.header: given}
-            stored = self._stored(target, self._value(expression))
-            self.assumed_valid = {}
-            return self._settle(target, stored)
-
+        if type(expression) is p4.Field and self.program.type_of(target).varbit:
+            self.changes[target] = self.read(expression)
+            return
         valid = self.is_valid(target.header)
-        if target in self._parsed.shown and valid.kind != "const" and valid not in self.facts:
-            self.write(target, value(True), value(False) if target in self._parsed.remembered else None)
-        else:
-            self.write(target, value(None))
+        if target not in self._parsed.shown or valid.kind == "const" or valid in self.facts:
+            self.write(target, self._assigned(target, expression))
+            return
+        values = []
+        for is_valid in (True, False) if target in self._parsed.remembered else (True,):
+            self.assumed_valid = {target.header: is_valid}
+            values.append(self._assigned(target, expression))
+        self.assumed_valid = {}
+        self.write(target, *values)
+
+    def _assigned(self, target: p4.Field, expression: p4.Expression) -> Term:
+        return self._settle(target, self._stored(target, self.evaluate(expression, self._arguments)))
 
     def write(self, target: p4.Field, value: Term, if_invalid: Term | None = None) -> None:
         if target not in self._parsed.shown:
@@ -235,7 +239,7 @@ class ActionRun(Fields):
         return self.terms.mask(value, all_bits(kind.bits))
 
     def _result(self, target: p4.Field, ones: int) -> Term:
-        self._writes[target] += 1
+        self._writes[target] = self._writes.get(target, 0) + 1
         result = self._results.get(target, self._writes[target], ones)
         self.written.add(result)
         return result

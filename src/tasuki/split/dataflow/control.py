@@ -7,6 +7,8 @@ is cut, a field has one version, as if it had been edited in place.
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import chain, compress, filterfalse, repeat
+from operator import is_not
 
 from msgspec.structs import replace
 
@@ -242,9 +244,13 @@ def _differing(first: Written, others: Sequence[Written]) -> list[p4.Field]:
     """The fields that do not hold the same term in all of these."""
     differing: dict[p4.Field, None] = {}
     for other in others:
-        if other is not first:
-            differing |= {f: None for f, term in other.items() if first.get(f) is not term}
-            differing |= {f: None for f in first if f not in other}
+        if other is first:
+            continue
+        # There are hundreds of fields and few differ, so no step of Python is taken for each.
+        is_extended = list(other)[: len(first)] == list(first)
+        in_first = chain(first.values(), repeat(None)) if is_extended else map(first.get, other)
+        differing |= dict.fromkeys(compress(other, map(is_not, other.values(), in_first)))
+        differing |= dict.fromkeys(() if is_extended else filterfalse(other.__contains__, first))
     return list(differing)
 
 

@@ -39,13 +39,15 @@ class Demand:
 
     def cases(self, term: Term) -> tuple[Facts, ...]:
         """The term is needed only in the packets of which all the facts of one of these hold."""
+        if term not in self._cares:
+            return (self.uses[term].care,)
         cases: list[Facts] = []
-        for care in sorted(self._cares.get(term, ()), key=len):
-            if not any(wider <= care for wider in cases):
+        for care in sorted(self._cares[term], key=len):
+            if not any(map(care.issuperset, cases)):
                 cases.append(care)
             if len(cases) > _MOST_CASES:
                 break
-        return tuple(cases) if 0 < len(cases) <= _MOST_CASES else (self.uses[term].care,)
+        return tuple(cases) if len(cases) <= _MOST_CASES else (self.uses[term].care,)
 
     def add(self, uses: Iterable[Use]) -> None:
         for use in uses:

@@ -66,7 +66,7 @@ def lower(program: p4.Program) -> Dataflow:
 
 def _truncates(program: p4.Program) -> bool:
     """A clone that its session cuts short has grown all the same, like a packet that egress drops."""
-    statements = (statement for node in program.nodes() for statement in p4.statements_in(node))
+    statements = (each for node in program.nodes() for code in p4.footprints(node) for each in code.others)
     return any(isinstance(each, p4.Truncate) and each != p4.SESSION_TRUNCATION for each in statements)
 
 

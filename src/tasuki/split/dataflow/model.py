@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 from tasuki import p4
@@ -50,7 +51,7 @@ class Step(Record, frozen=True):
     otherwise: tuple["Step", ...] = ()
 
 
-class Unit(Record, frozen=True):
+class Unit(Record, frozen=True, dict=True):
     """A table that runs where `guard` holds, and writes nothing but its own results, which start as 0.
 
     `bodies` replace its actions' bodies. `branch` is a result that is set on the way out of the table:
@@ -71,27 +72,28 @@ class Unit(Record, frozen=True):
     meter: tuple[Term, Term] | None = None
     uses: tuple[Use, ...] = ()
 
-    def steps(self) -> Iterator[Step]:
-        pending = [step for body in self.bodies.values() for step in body]
-        while pending:
-            yield (step := pending.pop())
-            pending += step.then + step.otherwise
+    @cached_property
+    def steps(self) -> list[Step]:
+        steps = [step for body in self.bodies.values() for step in body]
+        for step in steps:  # The list grows as it is read.
+            steps += step.then + step.otherwise
+        return steps
 
-    @property
+    @cached_property
     def arrays(self) -> list[str]:
-        return sorted({array for step in self.steps() if (array := getattr(step.statement, "array", None))})
+        return sorted({array for step in self.steps if (array := getattr(step.statement, "array", None))})
 
     @property
     def has_effects(self) -> bool:
         """Whether it changes anything but its results."""
         counts = self.table.direct_counter or self.table.direct_meter
-        learns = any(isinstance(step.statement, p4.Learn) for step in self.steps())
+        learns = any(isinstance(step.statement, p4.Learn) for step in self.steps)
         return bool(counts or learns or self.arrays or self.truncates or self.table.fans_out)
 
     @property
     def is_repeatable(self) -> bool:
         """Whether a second copy, without the direct counter, would yield the same and do nothing else."""
-        varies = self.samples or any(isinstance(step.statement, p4.Random) for step in self.steps())
+        varies = self.samples or any(isinstance(step.statement, p4.Random) for step in self.steps)
         return bool(self.results) and not (
             varies or self.arrays or self.table.direct_meter or self.table.fans_out
         )
@@ -104,9 +106,9 @@ class Unit(Record, frozen=True):
     @property
     def is_glue(self) -> bool:
         """Whether it takes no stage. It is a unit all the same, since entries may set its default action."""
-        if self.table.keys or not all(isinstance(step.statement, p4.Assign) for step in self.steps()):
+        if self.table.keys or not all(isinstance(step.statement, p4.Assign) for step in self.steps):
             return False
-        pending = [operand for step in self.steps() for operand in step.operands]
+        pending = [operand for step in self.steps for operand in step.operands]
         while pending:
             term = pending.pop()
             if term.operands and (not term.portable or term.origins >> self.number):
@@ -122,7 +124,7 @@ class Unit(Record, frozen=True):
 
     @property
     def truncates(self) -> bool:
-        return any(isinstance(step.statement, p4.Truncate) for step in self.steps())
+        return any(isinstance(step.statement, p4.Truncate) for step in self.steps)
 
 
 @dataclass(frozen=True, slots=True)

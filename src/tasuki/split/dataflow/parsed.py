@@ -124,16 +124,21 @@ def _fields_that_come_and_go(program: p4.Program, wire: WireFormat) -> set[p4.Fi
 
 def _read_by_expressions(program: p4.Program) -> set[p4.Field]:
     """What one element of a stack remembers can move to any other."""
+    read: set[p4.Field] = set()
     expressions = [checksum.condition for checksum in program.checksums]
     for node in program.nodes():
         if isinstance(node, p4.Conditional):
             expressions.append(node.condition)
         elif node.direct_meter:
             expressions.append(node.direct_meter.target)
-        for statement in p4.statements_in(node):
-            is_hash = isinstance(statement, p4.Hash)
-            expressions += p4.operands(statement)[:2] if is_hash else p4.operands(statement)
-    read = {field for expression in expressions for field in p4.fields_in(expression)}
+        for footprint in p4.footprints(node):
+            if not footprint.others:
+                read |= footprint.reads
+                continue
+            for statement in footprint.statements:
+                is_hash = isinstance(statement, p4.Hash)
+                expressions += p4.operands(statement)[:2] if is_hash else p4.operands(statement)
+    read.update(*map(p4.fields_in, expressions))
     for elements in program.stacks.values():
         names = {field.name for field in read if field.header in elements}
         read.update(p4.Field(element, name) for element in elements for name in names)

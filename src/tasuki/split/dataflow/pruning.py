@@ -45,8 +45,10 @@ class _Pruner:
             care |= wanted_in
             self._note([Use(unit.guard, care=wanted_in)])
             self._note(Use(key, mask, care) for key, mask in zip(unit.keys, masks, strict=True))
-            self._note(unit.selector.uses(care) if unit.selector else [])
-            self._note([Use(unit.meter[1], self._demand.bits(unit.meter[0]), care)] if unit.meter else [])
+            if unit.selector:
+                self._note(unit.selector.uses(care))
+            if unit.meter:
+                self._note([Use(unit.meter[1], self._demand.bits(unit.meter[0]), care)])
         return replace(pruned, uses=tuple(dict.fromkeys(self._uses)))
 
     def _headers_needed_for(self, results: Iterable[Term]) -> Facts:
@@ -72,13 +74,14 @@ class _Pruner:
                 if not any(arms):
                     continue
                 step = replace(step, then=arms[0], otherwise=arms[1])
-            elif not wanted and isinstance(step.statement, p4.Assign | p4.Hash | p4.Random):
+            elif not wanted and isinstance(step.statement, (p4.Assign, p4.Hash, p4.Random)):
                 continue
             bits = wanted if isinstance(step.statement, p4.Assign) else UNBOUNDED
             own_care = care
-            if step.target and isinstance(step.statement, p4.Assign | p4.Hash):
-                own_care |= self._headers_needed_for([step.target])
-            self._note(Use(operand, bits, own_care) for operand in step.operands)
-            self._note(step.digest.uses(own_care) if step.digest else [])
+            if step.target and isinstance(step.statement, (p4.Assign, p4.Hash)):
+                own_care |= validity_facts(self._demand.uses[step.target].care)
+            self._note([Use(operand, bits, own_care) for operand in step.operands])
+            if step.digest:
+                self._note(step.digest.uses(own_care))
             kept.append(step)
         return tuple(reversed(kept))

@@ -25,7 +25,7 @@ class Slices:
 
     def by_parts(self, term: Term, field: p4.Field, name: Callable[[Term], Term]) -> Term:
         """Return an equal term. `name` is given each part of this version of the field, or else the whole."""
-        masks = self._masks.get((field.name, self._program.bits(field)))
+        masks = self._masks.get((field.name, self._program.bits(field))) if self._masks else None
         if not masks or term.kind not in ("?", "|") or term.label or not term.portable:
             return name(term)
         parts = {mask: name(self._part(term, mask)) for mask in masks}

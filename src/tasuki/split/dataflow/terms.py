@@ -5,6 +5,7 @@ That is what frees tables from the source's order, and lets a cut carry a value'
 """
 
 from collections.abc import Hashable, Iterable
+from operator import attrgetter
 from typing import Literal
 
 from msgspec import Struct, field
@@ -18,6 +19,7 @@ Facts = frozenset["Term"]
 
 NO_FACTS: Facts = frozenset()
 UNBOUNDED = -1
+_INDEX, _RIVALS = attrgetter("index"), attrgetter("rivals")
 _MOST_CHOICES = 64
 _LARGEST_PLAIN_SHIFT = 1 << 12
 _TESTS = p4.COMPARISONS | p4.CONNECTIVES | {"among"}
@@ -77,17 +79,19 @@ def all_bits(bits: int) -> int:
 
 def in_order(terms: Iterable[Term]) -> list[Term]:
     """Operands before their users. Sets of terms have no stable order of their own."""
-    return sorted(terms, key=lambda term: term.index)
+    return sorted(terms, key=_INDEX)
 
 
 def validity_facts(facts: Facts) -> Facts:
     """Those that say of a header that the packet arrived with it."""
-    return frozenset(fact for fact in facts if fact.source and fact.source.name == p4.VALID)
+    return frozenset([fact for fact in facts if fact.source and fact.source.name == p4.VALID])
 
 
 def clash(some: Facts, others: Facts) -> bool:
     """Whether no packet satisfies both."""
-    return any(not fact.rivals.isdisjoint(others) for fact in some)
+    if len(some) > len(others):  # Rivalry is mutual.
+        some, others = others, some
+    return not all(map(others.isdisjoint, map(_RIVALS, some)))
 
 
 def assuming(term: Term, facts: Facts) -> Term:
@@ -147,13 +151,13 @@ class Terms:
         return term
 
     def apply(self, operator: p4.Operator, *operands: Term) -> Term:
-        if all(operand.kind == "const" for operand in operands):
+        first, last = operands[0], operands[-1]
+        if first.kind == "const" and all(operand.kind == "const" for operand in operands):
             value = p4.apply_operator(operator, *(operand.value for operand in operands))
             # A segment could not be loaded with a constant that is wider than any field.
             return (
                 self.const(value) if value.bit_length() <= MAX_FIELD_BITS else self._make(operator, operands)
             )
-        first, last = operands[0], operands[-1]
         match operator:
             case "?":
                 return self.select(self.truth(first), operands[1], last)
@@ -278,13 +282,14 @@ class Terms:
 
     def _new(self, kind: Kind, operands: tuple[Term, ...]) -> Term:
         term = self.leaf(kind, _ones(kind, operands), _support(kind, operands))
-        term.operands, term.glue = operands, kind == "among" or kind in p4.GLUE_OPERATORS
+        origins, has_params, glue = 0, False, kind == "among" or kind in p4.GLUE_OPERATORS
         for operand in operands:
-            term.origins |= operand.origins
-            term.has_params |= operand.has_params
-            term.glue &= operand.portable
-        term.glue &= term.ones != UNBOUNDED
-        term.portable = term.glue or (kind in _TESTS and not term.has_params)
+            origins |= operand.origins
+            has_params = has_params or operand.has_params
+            glue = glue and operand.portable
+        term.operands, term.origins, term.has_params = operands, origins, has_params
+        term.glue = glue and term.ones != UNBOUNDED
+        term.portable = term.glue or (kind in _TESTS and not has_params)
         if kind == "?" and (some := operands[1].choices) and (others := operands[2].choices):
             term.choices = some | others if len(some | others) <= _MOST_CHOICES else None
         return term

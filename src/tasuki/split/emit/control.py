@@ -1,8 +1,9 @@
 """Builds a pipeline from a straight run of glue and guarded tables."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 from itertools import count
+
+from msgspec.structs import replace
 
 from tasuki import p4
 from tasuki.records import Record
@@ -59,7 +60,7 @@ class Chain:
     def _run(self, items: Sequence[Item], following: str | None) -> str | None:
         glue: list[p4.Statement] = []
         for item in reversed(items):
-            if not isinstance(item, When | Arithmetic | Apply | Group):
+            if not isinstance(item, (When, Arithmetic, Apply, Group)):
                 glue.append(item)
                 continue
             following, glue = self._table(tuple(reversed(glue)), following), []

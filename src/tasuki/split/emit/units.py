@@ -22,11 +22,14 @@ class UnitWriter:
     def apply(self) -> Apply:
         unit, source, values = self._unit, self._unit.table, self._values
         keys = tuple(
-            replace(key, field=values.field(term, self._flow.program.bits(key.field)))
+            structs.replace(key, field=values.field(term, self._flow.program.bits(key.field)))
             for key, term in zip(source.keys, unit.keys, strict=True)
         )
-        actions = tuple(replace(a, body=tuple(self._statements(unit.bodies[a.name]))) for a in source.actions)
-        table = replace(source, keys=keys, actions=actions)
+        actions = tuple(
+            p4.Action(a.name, a.parameters, tuple(self._statements(unit.bodies[a.name])))
+            for a in source.actions
+        )
+        table = structs.replace(source, keys=keys, actions=actions)
         before: list[Item] = []
         if unit.selector:
             selector, preparation = self._calculation(unit.selector)
@@ -51,6 +54,8 @@ class UnitWriter:
         for step in steps:
             operands = [self._values.expression(term, inside=self._own) for term in step.operands]
             match step.statement:
+                case p4.Assign() if step.target:
+                    yield p4.Assign(self._values.result(step.target), *operands)
                 case p4.If():
                     arms = tuple(self._statements(step.then)), tuple(self._statements(step.otherwise))
                     yield p4.If(operands[0], *arms)
@@ -83,8 +88,6 @@ class UnitWriter:
                 yield p4.ReadRegister(target, array, *operands)
             case p4.Meter(array=array):
                 yield p4.Meter(target, array, *operands)
-            case _:
-                yield p4.Assign(target, *operands)
 
     def _calculation(self, digest: Digest) -> tuple[p4.Calculation, _Preparation]:
         """An input that may be left out is put in a header of its own, which is valid as the source's is."""

@@ -17,6 +17,7 @@ from tasuki.split.parsing import PREFIX
 
 LOCALS = f"{PREFIX}values"
 ZERO, ONE = p4.Const(0), p4.Const(1)
+_NOT_A_LETTER = re.compile("[^A-Za-z_]+")
 _DEEPEST_EXPRESSION = 6
 _BRANCH, _OTHER_RESULTS = 0b01, 0b10
 """What a term waits for is a set with two bits for each unit, because a branch is known a stage sooner."""
@@ -41,7 +42,7 @@ class Scratch:
         self.headers: dict[str, p4.Header] = {}
 
     def field(self, label: str, bits: int) -> p4.Field:
-        name = f"{re.sub('[^A-Za-z_]', '', label.rpartition('.')[2]) or 'value'}_{len(self.fields)}"
+        name = f"{_NOT_A_LETTER.sub('', label.rpartition('.')[2]) or 'value'}_{len(self.fields)}"
         self.fields[name] = p4.FieldType(bits)
         return p4.Field(LOCALS, name)
 
@@ -66,8 +67,10 @@ class Values:
         self._waits_for: dict[Term, int] = defaultdict(int)
         self._groups: dict[int, list[Item]] = defaultdict(list)
         branches = {unit.branch for unit in part.units}
+        # An arm that nobody takes is left out, or else a table might wait a stage for it.
+        self._operands = {term: needed_operands(use) for term, use in part.uses.items()}
         for term in in_order(part.uses.keys() - self._received):
-            for operand in self._operands(term):
+            for operand in self._operands[term]:
                 self._waits_for[term] |= self._waits_for[operand]
             if term.kind == "result":
                 writer = term.origins.bit_length() - 1
@@ -95,7 +98,7 @@ class Values:
             return self._read(term, term.source)
         if term.kind == "param":
             return p4.Param(term.value)
-        operands = [self.expression(operand, inside=inside) for operand in self._operands(term)]
+        operands = [self.expression(operand, inside=inside) for operand in self._operands[term]]
         if len(operands) < len(term.operands):
             return operands[-1]
         if term.kind == "among":
@@ -134,10 +137,6 @@ class Values:
         """Whether glue can compute the term before that unit runs."""
         return not self._waits_for[term] & inside
 
-    def _operands(self, term: Term) -> tuple[Term, ...]:
-        """An arm that nobody takes is left out, or else a table might wait a stage for it."""
-        return needed_operands(self._uses[term])
-
     def _can_stand_in(self, field: p4.Field, bits: int) -> bool:
         """Whether a key or a hash sees in this field what an assignment would read from it.
 
@@ -170,7 +169,7 @@ class Values:
         users = self._users(part)
         depth: dict[Term, int] = defaultdict(int)
         for term in in_order(users.keys() - self._received):
-            depth[term] = 1 + max((depth[operand] for operand in self._operands(term)), default=0)
+            depth[term] = 1 + max(map(depth.__getitem__, self._operands[term])) if term.operands else 1
             shared = bool(term.operands) and (users[term] > 1 or depth[term] > _DEEPEST_EXPRESSION)
             # The switch overwrites some metadata on the way to egress.
             if term.portable and (shared or not term.glue or self._is_metadata(term)):
@@ -193,5 +192,6 @@ class Values:
                 inside, users[term] = 0, users[term] + times
                 if users[term] > times:
                     continue
-            pending += ((operand, inside, len(term.values) or 1) for operand in self._operands(term))
+            for operand in self._operands[term]:
+                pending.append((operand, inside, len(term.values) or 1))
         return users

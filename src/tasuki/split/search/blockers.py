@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.fabric.packing import chain_stages, least_stages
 from tasuki.split.search.graph import Graph
+from tasuki.split.search.problem import Unit
 
 _MOST_SUBJECTS = 12
 
@@ -13,6 +14,8 @@ def unsplittable_parts(graph: Graph) -> list[Reason]:
     """Tables, and groups of them that must share a switch, which no switch of the model can hold."""
     reasons: list[Reason] = []
     for block in graph.blocks:
+        if len(block) == 1 and _plainly_fits(graph.units[block[0]], graph.model):
+            continue
         needs = graph.needs(block)
         if len(needs.tables) == 1 and not needs.arrays:
             reasons += _shortages(needs, graph.model, 1, f"Table {needs.tables[0].name}")
@@ -27,6 +30,15 @@ def unsplittable_parts(graph: Graph) -> list[Reason]:
             message = f"{what} was not found to pack into its {graph.model.stages} stages."
             reasons += found or [Reason("stages", message, subjects=subjects, remedy="Shrink one of them.")]
     return reasons
+
+
+def _plainly_fits(unit: Unit, model: SwitchModel) -> bool:
+    return (
+        not unit.arrays
+        and model.stages * model.tables_per_stage > 0
+        and unit.sram_blocks <= model.stages * model.sram_blocks_per_stage
+        and unit.tcam_blocks <= model.stages * model.tcam_blocks_per_stage
+    )
 
 
 def too_many_segments(graph: Graph, max_segments: int, found: int | None = None) -> list[Reason]:

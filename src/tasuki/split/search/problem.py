@@ -12,8 +12,7 @@ from tasuki.records import Record
 EVERY_CLASS = -1
 
 
-@dataclass(frozen=True, slots=True)
-class Unit:
+class Unit(Record, frozen=True):
     """A table or, where `staged` is false, glue or a conditional.
 
     It is in no earlier segment than the units of `after` and `follows`, which all have lower indices.

@@ -59,12 +59,12 @@ class Statements:
         match expression:
             case p4.Field():
                 return self.storage.value(expression)
-            case p4.Const(number):
-                return Number(number)
+            case p4.Op():
+                return apply(expression.operator, *map(self.value, expression.operands))
+            case p4.Const():
+                return Number(expression.value)
             case p4.Param(index):
                 return self.arguments[index]
-            case p4.Op(operator, operands):
-                return apply(operator, *map(self.value, operands))
             case p4.NextIndex(stack):
                 return self.storage.next_index[stack]
             case _:

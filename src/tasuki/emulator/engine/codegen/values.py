@@ -105,29 +105,39 @@ def fits_signed(value: Value) -> bool:
 def apply(operator: Operator, *given: Value | int) -> Value:
     """Folds constants, and spells a cast to a known width in simpler operators."""
     operands = [Number(operand) if isinstance(operand, int) else operand for operand in given]
-    numbers = [operand.value for operand in operands if isinstance(operand, Number)]
-    if len(numbers) == len(operands):
-        return Number(apply_operator(operator, *numbers))
-    match operator, operands:
-        case "two_comp_mod", [value, Number(bits)] if 0 < bits <= MAX_VALUE_BITS:
-            return as_signed(apply("&", value, (1 << bits) - 1), bits)
-        case "sat_cast", [value, Number(bits)] if 0 < bits <= MAX_VALUE_BITS:
-            return _clamp(value, -(1 << bits - 1), (1 << bits - 1) - 1)
-        case "usat_cast", [value, Number(bits)] if 0 < bits <= MAX_VALUE_BITS:
-            return _clamp(value, 0, (1 << bits) - 1)
-        case "&", [Number() as mask, value]:
-            return apply("&", value, mask)
-        case "&", [Stored() as value, Number(mask)] if ~mask & (1 << value.bits) - 1 == 0:
-            return value
-        case "+" | "|" | "^", [value, Number(0)] | [Number(0), value]:
-            return value
-        case ("or", [Number(0), value]) | ("!=", [value, Number(0)]) if value.bits == 1 and not value.signed:
-            return value
-        case "<<" | ">>", [value, Number(count)]:
-            operands[1] = Number(max(0, min(count, MAX_VALUE_BITS)))
+    first, last = operands[0], operands[-1]
+    if type(first) is Number:
+        numbers = [operand.value for operand in operands if type(operand) is Number]
+        if len(numbers) == len(operands):
+            return Number(apply_operator(operator, *numbers))
+        if operator == "&":
+            return apply("&", last, first)
+        if not first.value and (operator in ("+", "|", "^") or (operator == "or" and _is_a_bit(last))):
+            return last
+    elif type(last) is Number:
+        number = last.value
+        match operator:
+            case "&" if type(first) is Stored and ~number & (1 << first.bits) - 1 == 0:
+                return first
+            case "+" | "|" | "^" if not number:
+                return first
+            case "!=" if not number and _is_a_bit(first):
+                return first
+            case "<<" | ">>":
+                operands[1] = Number(max(0, min(number, MAX_VALUE_BITS)))
+            case "two_comp_mod" if 0 < number <= MAX_VALUE_BITS:
+                return as_signed(apply("&", first, (1 << number) - 1), number)
+            case "sat_cast" if 0 < number <= MAX_VALUE_BITS:
+                return _clamp(first, -(1 << number - 1), (1 << number - 1) - 1)
+            case "usat_cast" if 0 < number <= MAX_VALUE_BITS:
+                return _clamp(first, 0, (1 << number) - 1)
     bits, signed = _bound(operator, operands)
     wraps = operator in ("*", "<<") and bits > MAX_VALUE_BITS - signed
     return Applied(operator, tuple(operands), *((MAX_VALUE_BITS, True) if wraps else (bits, signed)))
+
+
+def _is_a_bit(value: Value) -> bool:
+    return value.bits == 1 and not value.signed
 
 
 def as_signed(raw: Value, bits: int) -> Value:
