@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Protocol
 
@@ -17,8 +17,10 @@ from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding.pages import RegisterCopy
+from tasuki.memo import recall
 from tasuki.p4 import (
     FAN_OUT_TABLES,
+    MEMORY_FOR_A_BYTE_OF_CODE,
     Entries,
     Program,
     Settings,
@@ -34,6 +36,7 @@ from tasuki.p4 import (
     unused_rows,
     unused_tables,
 )
+from tasuki.p4.limits import words
 from tasuki.p4.presets import write_presets
 from tasuki.p4runtime.p4info import packet_out_fields
 from tasuki.p4runtime.pipeline import load_pipeline
@@ -144,7 +147,7 @@ def compile_version(
         chain,
         source,
         split=digest(stored),
-        programs=tuple(map(digest, programs)),
+        programs=tuple(map(_program_digest, programs)),
         banks=tuple(map(digest, banks)),
         catalog=digest(catalog),
         lineage=kept.lineage if kept else job.version,
@@ -231,6 +234,13 @@ def _is_up_to_date(job: CompileJob, source: str) -> bool:
     return bool(job.earlier) and job.earlier[-1].source == source and not job.earlier[-1].is_outdated
 
 
+@dataclass(slots=True)
+class _Trial:
+    """A segment as a switch holds it, once some bank has needed that."""
+
+    loaded: tuple[Program, Target] | None = None
+
+
 class _Targets:
     """Loads segments and banks as a switch would. That would find a fault only after the acknowledgement."""
 
@@ -242,21 +252,34 @@ class _Targets:
             if not build.is_outdated:
                 self._known_to_load.update(zip(build.programs, build.banks, strict=True))
 
-    def compile(self, segment: Segment, program: Program) -> None:
+    def compile(self, segment: Segment, program: Program) -> tuple[Program, Target]:
         self._compiled[segment.program] = program, self._target_compiler(program)
+        return self._compiled[segment.program]
 
     def load_banks(self, segments: Sequence[Segment], banks: Sequence[bytes]) -> None:
+        """A worker only ever has one target compiler, so that is no input of what it recalls."""
         for segment, bank in zip(segments, banks, strict=True):
-            if (digest(segment.program), digest(bank)) not in self._known_to_load:
-                if segment.program not in self._compiled:
-                    self.compile(segment, load_segment(segment.program))
-                program, target = self._compiled[segment.program]
+            text = segment.program
+            trial = recall("trial", text, (), _Trial, size_bytes=_trial_bytes(segment))
+            trial.loaded = trial.loaded or self._compiled.get(text)
+            if (_program_digest(text), digest(bank)) not in self._known_to_load:
+                program, target = trial.loaded = trial.loaded or self.compile(segment, load_segment(text))
                 target.load_bank(load_entries(bank, program))
+
+
+def _trial_bytes(segment: Segment) -> int:
+    """Its registers are never touched, but they count against a worker's limit on memory."""
+    registers_bytes = sum(each.size * (1 + 8 * words(each.width_bits)) for each in segment.registers)
+    return MEMORY_FOR_A_BYTE_OF_CODE * len(segment.program) + registers_bytes // 8
+
+
+def _program_digest(program: bytes) -> str:
+    return recall("digest", program, (), partial(digest, program), size_bytes=len(program))
 
 
 def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], bool]) -> str:
     """Name a segment. An unchanged one keeps its name, and so its switches, if its two banks fit there."""
-    content = digest(segment.program)
+    content = _program_digest(segment.program)
     rivals = [
         (earlier.id, build.banks[i])
         for build in job.earlier

@@ -464,7 +464,7 @@ class Leader:
                 document.meter_rates,
                 document.ended_rows,
             )
-            run = partial(self.workers.run, compiling, tenant, is_long=job.improve)
+            run = partial(self.workers.run, compiling, tenant, is_long=job.improve, deployment=job.deployment)
             # How long a first version may be searched depends on how many others wait just then.
             inputs = replace(job, search_s=0), earlier.keys(), document.kept, document.written_rows
             compiled = await (done.outcome(inputs, run) if done and is_submitted else run())

@@ -240,7 +240,7 @@ class _Edit:
         except NotFoundError:  # It is damaged, and this very edit may heal that.
             return document, False
         inherit = partial(inherit_key_changes, name, latest, document.body)
-        body, is_rekeyed = await leader.workers.run(inherit, self._tenant)
+        body, is_rekeyed = await leader.workers.run(inherit, self._tenant, deployment=self.known.id)
         return await leader.read(name, body, self._tenant) if body else document, is_rekeyed
 
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
@@ -254,7 +254,7 @@ class _Edit:
 
     async def _given_by(self, body: bytes) -> Catalog:
         reading = partial(catalog_of, self.known.name, body)
-        return Catalog.decode(await self.leader.workers.run(reading, self._tenant))
+        return Catalog.decode(await self.leader.workers.run(reading, self._tenant, deployment=self.known.id))
 
     async def _earlier_file(self, document: str) -> Catalog:
         """The latest version's base stands for a file that is damaged, or can no longer be read."""

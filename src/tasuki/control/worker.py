@@ -37,6 +37,8 @@ _OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
 """Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
 _IDLE_BEFORE_COLLECTING_S = 0.5
 _OBJECTS_WORTH_COLLECTING = 50_000
+_COLLECTIONS_FOR_A_FULL_ONE = 500
+"""A full one also walks all the memos, which can take half a second."""
 
 Result = TypeVar("Result")
 
@@ -203,4 +205,4 @@ def _collect_when_idle(sock: socket.socket) -> None:
         poller = select.poll()
         poller.register(sock, select.POLLIN)
         if not poller.poll(1000 * _IDLE_BEFORE_COLLECTING_S):
-            gc.collect()
+            gc.collect(2 if gc.get_count()[2] >= _COLLECTIONS_FOR_A_FULL_ONE else 1)

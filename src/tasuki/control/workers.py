@@ -22,12 +22,14 @@ from functools import cache, partial
 from typing import Any, Literal, TypeVar
 
 import structlog
+from cachetools import FIFOCache
 
 from tasuki import priorities
 from tasuki.control.mirrors import Changes, Mirror, Sent, Update
 from tasuki.control.worker import Worker, WorkerLostError, WorkerNotStartedError
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
+from tasuki.memo import Memos
 from tasuki.place import Network, NoRoom, RoomMade, Routing
 from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, RouteJob, Situation, SituationJob
 
@@ -41,12 +43,17 @@ _CORES_KEPT_FROM_PLACERS = 2
 _FEWEST_READY = 4
 _REHEARSERS = 4
 """So many rehearsals can be under way, and leave a worker for each placement."""
+_MEMO_BYTES = {"prompt split": 512 << 20, "split": 256 << 20}
+"""What a splitter's memos may take. A program of 400 tables with its rows takes about 30 MB."""
+_MOST_OWNERS_NOTED = 1024
 _LARGE_FABRIC_SWITCHES = 200
 _TAKING_OVER_S = 1.5
 """A new leader has better things to do than to start processes, for about this long."""
 
 Result = TypeVar("Result")
 Kind = Literal["split", "prompt split", "place", "route"]
+_Owner = tuple[str | None, str]
+"""Of a memo: the tenant who asks, and the deployment's id."""
 
 log = structlog.get_logger()
 
@@ -56,6 +63,7 @@ class _Member:
     worker: Worker
     kind: Kind
     sent: Sent = field(default_factory=Sent)
+    worked_for_s: FIFOCache[_Owner, float] = field(default_factory=lambda: FIFOCache(_MOST_OWNERS_NOTED))
 
 
 class Workers:
@@ -125,22 +133,32 @@ class Workers:
     # Jobs
 
     async def run(
-        self, job: Callable[[], Result], tenant: str | None, *, is_long: bool = False, is_urgent: bool = False
+        self,
+        job: Callable[[], Result],
+        tenant: str | None,
+        *,
+        is_long: bool = False,
+        is_urgent: bool = False,
+        deployment: str | None = None,
     ) -> Result:
         """Run a picklable job in a splitter. A tenant gets a quarter at most; None is the operator.
 
         It gets one that does not yield to packets if there is one idle, unless the job `is_long`, or the
         tenant has such a one already. Jobs that packets wait for are urgent, and have turns of their own.
+        A job that names a `deployment` runs with this tenant's memo of it, and prefers a splitter that has one.
         """
+        owner = None if deployment is None or is_long else (tenant, deployment)
+        if owner:
+            job = partial(_with_memo, owner, job)
 
         async def split() -> Result:
             self._start_up_to("prompt split", self._prompt_splitters)
             if is_long or not self._idle["prompt split"] or tenant in self._prompt_tenants:
-                return await self._run_on(self._take("split"), job)
+                return await self._run_on(self._take_for(owner, "split"), job)
             tenants = {tenant} if tenant else set()
             self._prompt_tenants |= tenants
             try:
-                return await self._run_on(self._take("prompt split"), job)
+                return await self._run_on(self._take_for(owner, "prompt split"), job)
             finally:
                 self._prompt_tenants -= tenants
 
@@ -248,6 +266,18 @@ class Workers:
         """Take the one that became idle last, whose caches are the warmest, or else make one."""
         return self._idle[kind].pop() if self._idle[kind] else self._new_member(kind)
 
+    def _take_for(self, owner: _Owner | None, kind: Kind) -> _Member:
+        """Take the idle splitter that worked for this owner last, or else the one with the fewest memos."""
+        if owner is None:
+            return self._take(kind)
+        if idle := self._idle[kind]:
+            member = max(idle, key=lambda each: (each.worked_for_s.get(owner, 0.0), -len(each.worked_for_s)))
+            idle.remove(member)
+        else:
+            member = self._new_member(kind)
+        member.worked_for_s[owner] = time.monotonic()
+        return member
+
     def _new_member(self, kind: Kind) -> _Member:
         member = _Member(Worker(self._context, partial(_set_up, self._fabric, kind)), kind)
         self._members.add(member)
@@ -280,13 +310,19 @@ class Workers:
 # In a worker
 
 _pickled_fabric = b""
+_memos = Memos(0)
 
 
 def _set_up(fabric: bytes, kind: Kind) -> None:
-    global _pickled_fabric
-    _pickled_fabric = fabric
+    global _pickled_fabric, _memos
+    _pickled_fabric, _memos = fabric, Memos(_MEMO_BYTES.get(kind, 0))
     if kind == "split":
         priorities.become_solver()
+
+
+def _with_memo(owner: _Owner, job: Callable[[], Result]) -> Result:
+    with _memos.of(owner):
+        return job()
 
 
 def _do_not_set_up() -> None:

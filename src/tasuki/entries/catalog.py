@@ -11,6 +11,9 @@ from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import Body, Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.errors import InputError
+from tasuki.memo import recall
+
+_MEMORY_FOR_AN_ITEM_BYTES = 250
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,12 +31,7 @@ class Catalog:
             held = entries.of(name)
             if held.default and not table.const_default:
                 base[Space(Kind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
-            rows: dict[bytes, bytes] = {}
-            for order, row in enumerate(table.const_entries or held.rows):
-                calls = tuple(map(table.as_shown, row.calls)) if table.const_entries else row.calls
-                rows.setdefault(
-                    items.row_key(row.match, row.priority), _value(order, calls, row.idle_timeout_ns)
-                )
+            rows = _items_of(table, held)
             if rows:
                 base[Space(Kind.ROW, name)] = rows
             size_bytes += sum(map(len, rows)) + sum(map(len, rows.values()))
@@ -61,6 +59,25 @@ class Catalog:
 
 class _SchemaAlone(msgspec.Struct):
     schema: Schema
+
+
+def _items_of(table: p4.Table, held: p4.TableEntries) -> dict[bytes, bytes]:
+    def packed() -> dict[bytes, bytes]:
+        rows: dict[bytes, bytes] = {}
+        for order, row in enumerate(table.const_entries or held.rows):
+            calls = tuple(map(table.as_shown, row.calls)) if table.const_entries else row.calls
+            rows.setdefault(items.row_key(row.match, row.priority), _value(order, calls, row.idle_timeout_ns))
+        return rows
+
+    if table.const_entries or not held.rows:
+        return packed()
+    inputs = (
+        held.rows,
+        [row.idle_timeout_ns for row in held.rows],
+    )  # Equal rows may differ in their time-outs.
+    return dict(
+        recall("items", table.name, inputs, packed, size_bytes=_MEMORY_FOR_AN_ITEM_BYTES * len(held.rows))
+    )
 
 
 def _value(order: int, calls: tuple[p4.Call, ...], idle_timeout_ns: int = 0) -> bytes:

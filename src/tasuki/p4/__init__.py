@@ -19,7 +19,7 @@ from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.bmv2.annotations import with_initial_entries
 from tasuki.p4.bmv2.dump import dump_program
 from tasuki.p4.bmv2.externs import Externs, load_externs
-from tasuki.p4.bmv2.load import load_program, load_segment
+from tasuki.p4.bmv2.load import MEMORY_FOR_A_BYTE_OF_CODE, load_program, load_segment
 from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
@@ -197,6 +197,7 @@ __all__ = [
     "LAST_CHOICE",
     "LATER_CLONES",
     "MCAST_GRP",
+    "MEMORY_FOR_A_BYTE_OF_CODE",
     "MULTICAST_GROUPS",
     "NOTED_LENGTHS",
     "OUTGOING_ENVELOPE",

@@ -3,7 +3,8 @@
 import ipaddress
 import itertools
 import re
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from types import TracebackType
 from typing import Any, Protocol, TypeVar
 
@@ -149,13 +150,25 @@ def read_number(given: Value, bits: int) -> int:
     return value if value >= 0 else value + (1 << bits)
 
 
-def decode(document: Document, schema: type[T]) -> T:
+def encoded(document: Document) -> bytes:
     """A mapping goes by way of JSON, so that both forms are held to the same rules and bounds."""
-    try:
+    with _as_input_errors():
         text = document if isinstance(document, bytes) else msgspec.json.encode(dict(document))
-        if len(text) > MAX_DOCUMENT_BYTES:
-            raise InputError(f"it has {len(text)} bytes, and the limit is {MAX_DOCUMENT_BYTES}")
+    if len(text) > MAX_DOCUMENT_BYTES:
+        raise InputError(f"it has {len(text)} bytes, and the limit is {MAX_DOCUMENT_BYTES}")
+    return text
+
+
+def decode(document: Document, schema: type[T]) -> T:
+    text = encoded(document)
+    with _as_input_errors():
         return msgspec.json.decode(text, type=schema)
+
+
+@contextmanager
+def _as_input_errors() -> Iterator[None]:
+    try:
+        yield
     except RecursionError:
         raise InputError("it is nested too deeply") from None
     except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:

@@ -2,11 +2,13 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
 
 from tasuki.errors import InputError
+from tasuki.memo import recall
 from tasuki.p4.digests import digest_entries
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.faults import Document, Place, Value, by_name, decode, full_name, read_number, shown, unknown
@@ -90,7 +92,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         loaded = rate_entries(file.meter_entries, program) | digest_entries(file.digest_entries)
         for name, rows in sorted(grouped.items()):
             with Place("table", name):
-                loaded |= _read_table(tables[name], program, rows)
+                loaded |= _table_entries(tables[name], signature_of(tables[name], program), rows)
         return Entries(dict(sorted(loaded.items())), read_presets(file.register_entries, program))
 
 
@@ -109,14 +111,24 @@ def _replication_rows(file: EntriesFile, program: Program) -> Iterator[WrittenRo
 def dump_entries(entries: Entries, program: Program) -> bytes:
     """Equal entries give equal bytes. Those of tables that `program` does not have are left out."""
     tables = program.tables()
-    rows: list[dict[str, Any]] = []
+    texts = []
     for name, held in sorted(entries.restrict(tables).tables.items()):
         table = signature_of(tables[name], program)
-        if held.default:
-            rows.append(dump_default(held.default, table))
-        rows.extend(dump_entry(entry, table) for entry in held.rows)
+        write = partial(_written_rows, held, table)
+        texts.append(
+            recall(
+                "written rows", name, (table, held), write, size_bytes=table.memory_bytes(len(held.rows)) // 8
+            )
+        )
+    rows = msgspec.Raw(b"[%b]" % b",".join(filter(None, texts)))
     presets = {"register_entries": write_presets(entries.presets)} if any(entries.presets.values()) else {}
     return msgspec.json.encode({"table_entries": rows, **presets})
+
+
+def _written_rows(held: TableEntries, table: TableSignature) -> bytes:
+    """Return the items of a JSON list, without its brackets."""
+    rows = [dump_default(held.default, table)] if held.default else []
+    return msgspec.json.encode(rows + [dump_entry(entry, table) for entry in held.rows])[1:-1]
 
 
 def dump_default(call: Call, table: TableSignature) -> dict[str, Any]:
@@ -148,11 +160,25 @@ def fit_together(
     return all(counts[name] <= table.max_size for name, table in program.tables().items())
 
 
+def _table_entries(
+    table: Table, signature: TableSignature, rows: list[tuple[int, WrittenRow]]
+) -> dict[str, TableEntries]:
+    """The rows' numbers are only for messages, so they are no input."""
+    inputs = signature, table.default, table.initial_entries, [row for _, row in rows]
+    read = partial(_read_table, table, signature, rows)
+    return recall(
+        "rows",
+        table.name,
+        inputs,
+        read,
+        size_bytes=signature.memory_bytes(len(rows) + sum(len(row.actions) for _, row in rows)),
+    )
+
+
 def _read_table(
-    table: Table, program: Program, rows: Iterable[tuple[int, WrittenRow]]
+    table: Table, signature: TableSignature, rows: Iterable[tuple[int, WrittenRow]]
 ) -> dict[str, TableEntries]:
     """Return a table's entries by its name, and those of its table of rates if some row has any."""
-    signature = signature_of(table, program)
     reader, default = RowReader(signature), None
     rates: dict[int, MeterConfig] = {}
     entries: dict[_RowKey, Entry] = {}

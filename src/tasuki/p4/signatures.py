@@ -2,16 +2,15 @@
 
 import re
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
 
 from tasuki.p4.entries import Match, row_id
 from tasuki.p4.limits import words
 from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
+from tasuki.records import Record
 
 
-@dataclass(frozen=True, slots=True)
-class KeySignature:
+class KeySignature(Record, frozen=True):
     """`mask` is the key's own mask in hexadecimal, since it may be too wide for a stored number."""
 
     name: str
@@ -25,8 +24,7 @@ class KeySignature:
         return (1 << self.bits) - 1 if self.mask is None else int(self.mask, 16)
 
 
-@dataclass(frozen=True, slots=True)
-class TableSignature:
+class TableSignature(Record, frozen=True):
     name: str
     keys: tuple[KeySignature, ...]
     actions: Mapping[str, tuple[Parameter, ...]]
@@ -60,6 +58,13 @@ class TableSignature:
     def match_words(self) -> int:
         """What a row counts for against `MAX_MATCH_WORDS`. A few bytes can ask for wide masks and bounds."""
         return sum(words(key.bits) for key in self.keys)
+
+    def memory_bytes(self, rows: int) -> int:
+        """Estimate what so many rows take as Python's objects, both as they were written and as loaded."""
+        argument_words = max(
+            [sum([words(each.bits) for each in action]) for action in self.actions.values()], default=0
+        )
+        return (1 + rows) * (600 + 250 * (self.match_words + argument_words))
 
     @property
     def is_declared(self) -> bool:

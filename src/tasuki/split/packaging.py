@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 from tasuki import p4
 from tasuki.fabric import needs_of
+from tasuki.memo import recall
 from tasuki.split.carry import Abstraction, Part
 from tasuki.split.emit import segment_program
 from tasuki.split.parsing import PREFIX, frame_limit_bytes
@@ -38,6 +40,18 @@ def plain_split(plain: PlainSplitter, places: Sequence[int]) -> Split:
 
 
 def segment_of(program: p4.Program, carried: Sequence[CarriedValue] = (), carried_bytes: int = 0) -> Segment:
+    names = tuple(node.name for node in program.nodes())
+    # Equal mappings may differ in order, and that of a header's fields is its layout.
+    inputs = program, {name: list(header.fields) for name, header in program.headers.items()}
+    segment = recall("segment", names, inputs, partial(_written, program), size_bytes=_memory_bytes)
+    return replace(segment, carried=tuple(carried), carried_bytes=carried_bytes)
+
+
+def _memory_bytes(segment: Segment) -> int:
+    return p4.MEMORY_FOR_A_BYTE_OF_CODE * len(segment.program)
+
+
+def _written(program: p4.Program) -> Segment:
     used = {name for table in program.tables().values() for name in p4.arrays(table)}
     registers = (a for name, a in sorted(program.arrays.items()) if name in used and a.kind == "register")
     return Segment(
@@ -45,8 +59,8 @@ def segment_of(program: p4.Program, carried: Sequence[CarriedValue] = (), carrie
         needs_of(program),
         tuple(name for name, table in program.tables().items() if _has_entries(table)),
         tuple(RegisterShape(a.name, a.bits, a.size, p4.most_writes(program, a.name)) for a in registers),
-        tuple(carried),
-        carried_bytes,
+        carried=(),
+        carried_bytes=0,
     )
 
 

@@ -1,8 +1,10 @@
 """Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
 
 from collections.abc import Container, Iterable, Mapping
+from functools import partial
 
 from tasuki.errors import InputError, UnsupportedError
+from tasuki.memo import recall
 from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.architectures import naming_the_architecture
@@ -13,7 +15,7 @@ from tasuki.p4.bmv2.pipelines import PipelineReader
 from tasuki.p4.bmv2.primitives import writable
 from tasuki.p4.digests import LearnList, ask_for_digest, rewrite_digests
 from tasuki.p4.expressions import VALID, Const, op, valid
-from tasuki.p4.faults import Document, Place, by_name, decode, find
+from tasuki.p4.faults import Document, Place, by_name, decode, encoded, find
 from tasuki.p4.limits import MAX_DIGESTS, MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
 from tasuki.p4.metering.rewriting import rewrite_meters
 from tasuki.p4.program import (
@@ -38,6 +40,11 @@ from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_re
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.statements import Calculation, Learn, Literal
 
+MEMORY_FOR_A_BYTE_OF_CODE = 8
+"""About what a program takes once it is loaded, for each byte of its JSON."""
+
+_Read = tuple[Program, FieldLists, list[LearnList]]
+
 
 def load_program(
     document: Document, entries: Document | None = None, *, without: Container[str] = (), is_new: bool = False
@@ -51,13 +58,13 @@ def load_program(
     """
     settings = read_settings(entries)
     with Place("program"), naming_the_architecture(document):
-        raw = decode(document, schema.Program)
-        externs = Externs.of(raw)
-        externs.check(settings)
-        program, field_lists, learn_lists = _read(raw, settings, externs)
+        text = encoded(document)
+        read = partial(_read_source, text, settings)
+        found = recall("source", text, settings, read, size_bytes=MEMORY_FOR_A_BYTE_OF_CODE * len(text))
+        (program, field_lists, learn_lists), externs, counters = found
         units = {name: externs.meters[name].type for name in externs.rated_meters(settings)}
         if is_new or units or settings.digests or makes_copies(program, field_lists):
-            _refuse_reserved_names(program, raw.counter_arrays if is_new else ())
+            _refuse_reserved_names(program, counters if is_new else ())
         program = rewrite_meters(program, units)
         if settings.digests:
             program = rewrite_digests(program, learn_lists, sorted(settings.digests))
@@ -74,9 +81,15 @@ def load_segment(document: Document) -> Program:
     return program
 
 
-def _read(
-    raw: schema.Program, settings: Settings, externs: Externs
-) -> tuple[Program, FieldLists, list[LearnList]]:
+def _read_source(text: bytes, settings: Settings) -> tuple[_Read, Externs, list[schema.Array]]:
+    """Also return the program's externs, and its counters as they are declared."""
+    raw = decode(text, schema.Program)
+    externs = Externs.of(raw)
+    externs.check(settings)
+    return _read(raw, settings, externs), externs, raw.counter_arrays
+
+
+def _read(raw: schema.Program, settings: Settings, externs: Externs) -> _Read:
     _refuse_unsupported(raw)
     headers = _headers(raw)
     scope = Scope(headers, _stacks(raw, headers), _arrays(raw))
