@@ -145,7 +145,7 @@ class Workers:
 
         It gets one that does not yield to packets if there is one idle, unless the job `is_long`, or the
         tenant has such a one already. Jobs that packets wait for are urgent, and have turns of their own.
-        A job that names a `deployment` runs with this tenant's memo of it, and prefers a splitter that has one.
+        A job that names a `deployment` has the tenant's memo of it, and prefers a splitter that holds one.
         """
         owner = None if deployment is None or is_long else (tenant, deployment)
         if owner:

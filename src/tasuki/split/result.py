@@ -3,6 +3,9 @@
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
+import msgspec
+import xxhash
+
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.p4 import Field
 from tasuki.records import Record
@@ -32,6 +35,10 @@ class Limits:
     larger: tuple[SwitchModel, ...] = ()
     every_model: tuple[SwitchModel, ...] = ()
     mtu_bytes: int = 1514
+
+    @property
+    def models_fingerprint(self) -> int:
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((self.model, self.larger)))
 
     def holds(self, needs: Needs, *, thorough: bool = False) -> bool:
         """Whether a segment with these needs is found to pack into a switch."""
@@ -91,6 +98,7 @@ class Split:
     `memo` is private to the splitter: what it needs to start the next edit from this split.
     The program itself adds between the two `growth_bytes` to a packet, in one pass.
     No frame longer than `frame_limit_bytes` may enter, since the segments' parsers might lose it.
+    `packed_into` is the `models_fingerprint` of the limits that its segments were found to fit.
     """
 
     segments: tuple[Segment, ...]
@@ -101,6 +109,7 @@ class Split:
     growth_bytes: tuple[int, int] = (0, 0)
     frame_limit_bytes: int | None = None
     parses_clones_again: bool = False
+    packed_into: int = 0
 
     def as_a_hint(self) -> "Split":
         """Keep only where a search may start, so that no segment of it is used again unchecked."""

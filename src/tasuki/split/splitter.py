@@ -18,7 +18,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
-from tasuki.fabric import TAG_BYTES, Reason, Refusal, needs_of
+from tasuki.fabric import TAG_BYTES, Reason, Refusal, SwitchModel, needs_of, table_blocks
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
@@ -99,7 +99,9 @@ def split(
         return found
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
     found = replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes)
-    return replace(found, parses_clones_again=p4.parses_clones_again(program))
+    return replace(
+        found, parses_clones_again=p4.parses_clones_again(program), packed_into=limits.models_fingerprint
+    )
 
 
 class _Judge:
@@ -110,6 +112,9 @@ class _Judge:
     ) -> None:
         self.limits, self._try_segment = limits, try_segment
         self._passed = {segment.program for segment in previous.segments} if previous else set()
+        self._packed = (
+            self._passed if previous and previous.packed_into == limits.models_fingerprint else set()
+        )
 
     def decide(self, proposal: _Proposal | Refusal) -> Split | Refusal:
         if isinstance(proposal, Refusal):
@@ -118,7 +123,7 @@ class _Judge:
             return Refusal((over_budget(proposal.explain(), self.limits),))
         written = proposal.write()
         for number, segment in enumerate(written.segments):
-            if not self.limits.any_holds(segment.needs):
+            if segment.program not in self._packed and not self.limits.any_holds(segment.needs):
                 message = f"Segment {number} of the best split found was not found to pack into a switch."
                 return Refusal((Reason("stages", message, remedy="Shrink its largest tables."),))
         return self.loaded(written, replays_the_parser=proposal.replays_the_parser)
@@ -271,7 +276,7 @@ class _Compiler:
     ) -> None:
         at_first_s = left_s()
         self._abstraction = abstraction = abstract(lower(program), passes)
-        self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction))
+        self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction, layouts={}))
         self._solve = partial(solve, abstraction.problem, measure=self._measure, reprice=self._reprice)
         self._witnesses: list[Witness] = []
         self._left_s, self.improves, self.was_misled = left_s, improves, False
@@ -397,9 +402,26 @@ def _reserved_names(program: p4.Program) -> Refusal | None:
 
 def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
     """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
+    if _overflows(program, limits.model):
+        return None
     if not limits.holds(needs_of(program), thorough=previous is None or len(previous.segments) <= 1):
         return None
     return Split((segment_of(without_unused_arrays(program)),), 0)
+
+
+def _overflows(program: p4.Program, model: SwitchModel) -> bool:
+    """Say whether its tables take more slots or blocks than a switch has. That is quicker than `needs_of`."""
+    slots = sram_blocks = tcam_blocks = 0
+    for table in program.tables().values():
+        sram, tcam = table_blocks(table, program)
+        slots, sram_blocks, tcam_blocks = slots + bool(table.keys), sram_blocks + sram, tcam_blocks + tcam
+        if (
+            slots > model.stages * model.tables_per_stage
+            or sram_blocks > model.stages * model.sram_blocks_per_stage
+            or tcam_blocks > model.stages * model.tcam_blocks_per_stage
+        ):
+            return True
+    return False
 
 
 def _fingerprints(abstraction: Abstraction) -> dict[str, int]:

@@ -1,7 +1,8 @@
 """From the search's choice of segments to what each must compute, and what crosses between them."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import chain
 
 from msgspec import structs
 
@@ -22,9 +23,18 @@ class Part:
     outgoing: Layout | None
 
 
-def parts_of(abstraction: Abstraction, segments: Sequence[Sequence[int]]) -> list[Part]:
-    """Works from the last segment back, since a cut carries only what is needed after it."""
-    return _Cutter(abstraction, segments).parts()
+Layouts = dict[Hashable, Layout]
+"""The cuts of one abstraction that have been laid out, each by the nodes before it and the segments after."""
+
+
+def parts_of(
+    abstraction: Abstraction, segments: Sequence[Sequence[int]], layouts: Layouts | None = None
+) -> list[Part]:
+    """Works from the last segment back, since a cut carries only what is needed after it.
+
+    It takes from `layouts` and adds to them, since the splits of one search share most of their cuts.
+    """
+    return _Cutter(abstraction, segments).parts({} if layouts is None else layouts)
 
 
 class _Cutter:
@@ -34,7 +44,7 @@ class _Cutter:
         self._frame = abstraction.points.frame
         self._still_read = Demand(field for use in self._frame.kept() for field in self._frame.occupied(use))
 
-    def parts(self) -> list[Part]:
+    def parts(self, layouts: Layouts) -> list[Part]:
         parts: list[Part] = []
         outgoing: Layout | None = None
         for k in reversed(range(len(self._segments))):
@@ -47,7 +57,10 @@ class _Cutter:
             for use in (use for use in uses.values() if use.term.kind == "parsed"):
                 for care in demand.cases(use.term):
                     self._still_read.add(self._frame.occupied(Use(use.term, use.bits, care)))
-            incoming = self._layout(earlier & uses.keys(), demand, k, outgoing) if k else Layout()
+            cut = frozenset(chain(*self._segments[:k])), tuple(map(tuple, self._segments[k:]))
+            if cut not in layouts:
+                layouts[cut] = self._layout(earlier & uses.keys(), demand, k, outgoing) if k else Layout()
+            incoming = layouts[cut]
             parts.append(Part(units, uses, incoming, outgoing))
             outgoing = incoming
         return parts[::-1]

@@ -1,13 +1,15 @@
 """The problem's dependency graph, and what any assignment of its units costs and needs."""
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 from itertools import pairwise
 from operator import or_
 
+import msgspec
 import rustworkx
+import xxhash
 
 from tasuki.fabric import Needs, SwitchModel, TableNeed, pack
 from tasuki.fabric.cost import members, without_implied_gaps
@@ -136,9 +138,18 @@ class Graph:
         arrays = {array.name: array for index in waits for array in self.units[index].arrays}
         return Needs(tables, tuple(arrays[name] for name in sorted(arrays)))
 
-    def fits(self, units: Iterable[int], *, thorough: bool = False) -> bool:
-        """Say whether these units are found to pack into a switch. The first answer for them is final."""
+    def fingerprint(self, units: Iterable[int]) -> int:
+        """Hash all that decides whether these units pack into a switch."""
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((self.needs(units), self.model)))
+
+    def fits(self, units: Iterable[int], *, thorough: bool = False, packed: Collection[int] = ()) -> bool:
+        """Say whether these units are found to pack into a switch. The first answer for them is final.
+
+        `packed` has the fingerprints of segments that are known to.
+        """
         key = tuple(sorted(units))
+        if key not in self._fits and packed and self.fingerprint(key) in packed:
+            self._fits[key] = True
         if key not in self._fits:
             is_possible = self._is_within_totals(key)
             self._fits[key] = is_possible and pack(self.needs(key), self.model, thorough=thorough) is not None

@@ -87,6 +87,8 @@ class Start:
     edited: frozenset[str] = frozenset()
     carried_bytes: int = 0
     seeks_gains: bool = False
+    packed: frozenset[int] = frozenset()
+    """The `Graph.fingerprint` of each segment. All were found to fit, and a tight one can take seconds to."""
 
 
 @dataclass(frozen=True, slots=True)

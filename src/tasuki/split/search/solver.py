@@ -57,7 +57,8 @@ def solve(
     solution = _search(graph, limits, effort, start, solver)
     if limits.max_segments and len(solution.segments) > limits.max_segments:
         return refusal(too_many_segments(graph, limits.max_segments, len(solution.segments)))
-    return solution
+    packed = frozenset(map(graph.fingerprint, solution.segments))
+    return replace(solution, restart=replace(solution.restart, packed=packed))
 
 
 def _search(graph: Graph, limits: Limits, effort: Effort, start: Start | None, solver: Solver) -> Solution:

@@ -38,7 +38,7 @@ def mend(graph: Graph, start: Start) -> Mended:
     was = _old_segments(graph, start, old_runs)
     # A walk does not pack a segment again that has only lost units, and a quick look may then miss its fit.
     for segment in was:
-        graph.fits(segment.units, thorough=True)
+        graph.fits(segment.units, thorough=True, packed=start.packed)
     # Where the last unit follows all others, it must not keep new tables from going behind the old ones.
     has_grown = any(unit.staged and not runs for unit, runs in zip(graph.units, old_runs, strict=True))
     is_free = has_grown and not graph.units[-1].staged
