@@ -1,6 +1,6 @@
 """What it costs to compile an edit, how many segments it changes, and whether bytes creep up over many.
 
-    python -m benchmarks.compiler.edits WORKLOAD... [--every N]
+    python -m benchmarks.compiler.edits WORKLOAD... [--every N] [--cold]
 
 Each deployment's versions are compiled in turn, each from the last, as a leader's worker does it: the
 document is read, the program is split, and new segments and banks are loaded on trial. The last version is
@@ -26,6 +26,7 @@ from tasuki.control.request import read_sent_request
 from tasuki.emulator.engine import Segment
 from tasuki.emulator.traffic import Version, read_versions
 from tasuki.fabric import Refusal, load_fabric
+from tasuki.memo import Memos
 from tasuki.place import Network, first_limits
 from tasuki.rollout import DEFAULT_POLICY, Compiled, CompileJob
 from tasuki.split import Limits, Split
@@ -57,11 +58,13 @@ def compiled(version: Version, limits: Limits, last: Compiled | None) -> tuple[C
     return found, time.process_time() - started_s
 
 
-def replay(versions: Sequence[Version], limits: Limits) -> History:
+def replay(versions: Sequence[Version], limits: Limits, *, is_cold: bool) -> History:
     gc.disable()  # A worker collects between its jobs.
     history, last, accepted = History(), None, None
+    memos = Memos(0 if is_cold else 1 << 30)
     for version in versions:
-        found, cpu_s = compiled(version, limits, last)
+        with memos.of(version.name):
+            found, cpu_s = compiled(version, limits, last)
         if isinstance(found, Refusal):
             history.cpu_s["refused"].append(cpu_s)
             history.refused_without_proof += not found.reasons[0].proven
@@ -109,6 +112,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("workloads", type=Path, nargs="+")
     parser.add_argument("--every", type=int, default=1, help="take only every Nth deployment")
+    parser.add_argument("--cold", action="store_true", help="as if each version met another worker")
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
     histories = {}
@@ -119,7 +123,8 @@ def main() -> None:
             replays = []
             for first in read_versions(folder / "deployments", fabric)[:: options.every]:
                 versions = [first, *(edit for edit in edits if edit.name == first.name)]
-                replays.append(pool.submit(replay, versions, first_limits(network, first.service)))
+                limits = first_limits(network, first.service)
+                replays.append(pool.submit(replay, versions, limits, is_cold=options.cold))
             histories[folder.name] = [each.result() for each in replays]
     print("CPU ms: median / p90 / most (count)")
     print_table(["workload", *_KINDS], [[name, *times(each)] for name, each in histories.items()])

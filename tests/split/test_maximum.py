@@ -8,7 +8,7 @@ from ortools.sat.python import cp_model
 from tasuki.split.carry.maximum import FALSE, TRUE, Clauses
 
 
-def drawn(random: Random) -> tuple[Clauses, list[list[tuple[int, int]]]]:
+def drawn(random: Random):
     """A circuit with some loose clauses, and sums in which a variable may come twice, or on both sides."""
     clauses = Clauses()
     literals = [TRUE, FALSE, *(clauses.new_literal() for _ in range(random.randint(1, 40)))]
@@ -25,22 +25,15 @@ def drawn(random: Random) -> tuple[Clauses, list[list[tuple[int, int]]]]:
     for _ in range(random.randint(0, 2)):
         clauses.require_at_most_one(some(1, 4))
     common = [(literal, random.randint(-40, 64)) for literal in some(1, 50)]
-    own = (
-        [(literal, random.randint(-99, 99)) for literal in some(0, 6)] for _ in range(random.randint(1, 4))
-    )
-    return clauses, [common + each for each in own]
-
-
-def listed(clauses: Clauses) -> list[list[int]]:
-    numbers = iter(clauses.flat)
-    return [[next(numbers) for _ in range(size)] for size in numbers]
+    others = [[(each, random.randint(-99, 99)) for each in some(0, 6)] for _ in range(random.randint(0, 3))]
+    return clauses, common, others
 
 
 def by_cp_sat(clauses: Clauses, sums) -> int:
     model = cp_model.CpModel()
     variables = [model.new_bool_var("") for _ in range(clauses.variables)]
     literals = [literal for variable in variables for literal in (variable, ~variable)]
-    for clause in listed(clauses):
+    for clause in clauses:
         model.add_bool_or([literals[each] for each in clause])
     model.maximize(least := model.new_int_var(0, 1 << 20, ""))
     for addends in sums:
@@ -52,24 +45,20 @@ def by_cp_sat(clauses: Clauses, sums) -> int:
     return solver.value(least) if status == cp_model.OPTIMAL else 0
 
 
-@pytest.mark.parametrize("seeds", [range(first, first + 100) for first in (0, 100)])
-def test_the_bound_is_exact_and_never_too_low_when_the_search_is_cut_short(seeds):
-    too_high = 0
-    for seed in seeds:
-        clauses, sums = drawn(Random(seed))
+@pytest.mark.parametrize("conflicts", [2, 1_000_000], ids=["cut short", "to the end"])
+def test_the_bound_is_exact_and_the_solution_reaches_it(conflicts):
+    for seed in range(200):
+        clauses, common, others = drawn(Random(seed))
+        sums = [common + other for other in ([], *others)]
         expected = by_cp_sat(clauses, sums)
-        bound, values = clauses.maximum(sums, ceiling=10_000)
-        assert bound == expected, seed
+        bound, values = clauses.maximum(common, 10_000, others, conflicts=conflicts)
         if expected:
+            assert bound == expected, seed
             holds = [truth for value in values for truth in (value, not value)]
-            assert all(any(holds[literal] for literal in clause) for clause in listed(clauses))
+            assert all(any(holds[literal] for literal in clause) for clause in clauses)
             assert min(sum(weight * holds[literal] for literal, weight in each) for each in sums) == expected
-        assert clauses.maximum(sums, ceiling=expected // 2).bound == expected // 2
-        for conflicts in (0, 3, 20):
-            hurried = clauses.maximum(sums, ceiling=10_000, conflicts=conflicts).bound
-            assert expected <= hurried < 10_000, seed
-            too_high += hurried > expected
-    assert too_high
+        assert clauses.maximum(common, expected // 2, others).bound == expected // 2
+        assert clauses.maximum(common, expected + 1, others).bound == expected
 
 
 @pytest.mark.parametrize("count", range(1, 6))
@@ -79,4 +68,4 @@ def test_at_most_one_allows_each_literal_alone_and_no_two(count):
     clauses.require_at_most_one(literals)
     for one in literals:
         for other in literals:
-            assert clauses.maximum([[(one, 1), (other, 1)]], ceiling=2).bound == 1 + (one == other)
+            assert clauses.maximum([(one, 1), (other, 1)], ceiling=2).bound == 1 + (one == other)

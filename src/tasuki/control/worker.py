@@ -80,6 +80,10 @@ class Worker:
             raise outcome
         return cast(Result, outcome)
 
+    @property
+    def has_died(self) -> bool:
+        return self._streams is not None and self._streams[0].at_eof()
+
     def close(self) -> None:
         """The process ends once it has finished its job."""
         if self._streams:

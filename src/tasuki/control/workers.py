@@ -152,6 +152,7 @@ class Workers:
             job = partial(_with_memo, owner, job)
 
         async def split() -> Result:
+            self._dismiss_dead_splitters()
             self._start_up_to("prompt split", self._prompt_splitters)
             if is_long or not self._idle["prompt split"] or tenant in self._prompt_tenants:
                 return await self._run_on(self._take_for(owner, "split"), job)
@@ -288,6 +289,13 @@ class Workers:
         member.worker.close()
         self._members.remove(member)
         self._alive[member.kind] -= 1
+
+    def _dismiss_dead_splitters(self) -> None:
+        """A splitter that died while it was idle must not fail the next job."""
+        for idle in (self._idle["prompt split"], self._idle["split"]):
+            for member in [member for member in idle if member.worker.has_died]:
+                idle.remove(member)
+                self._dismiss(member)
 
     def _start_up_to(self, kind: Kind, count: int) -> None:
         first_job = _prepare if kind in ("place", "route") else os.getpid

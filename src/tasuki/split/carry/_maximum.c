@@ -253,13 +253,13 @@ static bool read_sums(Solver *s, PyObject *sums) {
 }
 
 static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
-    Solver s = {.used = 1, .bump = 1};
+    Solver s = {.used = 1, .target = 1, .bump = 1};
     const int *clauses;
     PyObject *sums, *result = NULL;
     Py_ssize_t bytes;
-    long long floor, ceiling;
+    long long ceiling;
     long conflicts;
-    if (!PyArg_ParseTuple(args, "iy#O!LLl", &s.variables, &clauses, &bytes, &PyList_Type, &sums, &floor, &ceiling, &conflicts))
+    if (!PyArg_ParseTuple(args, "iy#O!Ll", &s.variables, &clauses, &bytes, &PyList_Type, &sums, &ceiling, &conflicts))
         return NULL;
     if (s.variables < 1 || (s.sums = PyList_GET_SIZE(sums)) < 1 || s.sums > MAX_SUMS)
         return PyErr_Format(PyExc_ValueError, "no variables or sums, or too many sums");
@@ -271,7 +271,6 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     else if (read_sums(&s, sums)) {
         s.trail = column[0], s.heap = column[1], s.learned = column[2], s.explanation = column[3];
         s.watcher = column[4]; /* and the next, since it is by literal */
-        s.target = floor + 1;
         for (int v = 0; v < s.variables; v++) sift_up(&s, v, ++s.heap_size);
         Ending ending = search(&s, clauses, clauses + bytes / sizeof(int), ceiling, conflicts, best);
         result = ending == NO_MEMORY ? PyErr_NoMemory() : Py_BuildValue(

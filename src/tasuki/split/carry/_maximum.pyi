@@ -1,3 +1,3 @@
 def run(
-    variables: int, clauses: bytes, sums: list[tuple[int, bytes]], floor: int, ceiling: int, conflicts: int
+    variables: int, clauses: bytes, sums: list[tuple[int, bytes]], ceiling: int, conflicts: int
 ) -> tuple[int, bytes, bool]: ...

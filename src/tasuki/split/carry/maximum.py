@@ -1,26 +1,28 @@
 """Boolean clauses, and the most that weighted sums of their literals can come to.
 
-The solver is `_maximum.c`. CP-SAT gives the same answers, and takes fifteen times as long on models this
-small: see journal/decisions/compiling-an-edit.md.
+`_maximum.c` settles nearly every model, fifteen times as fast as CP-SAT. The few hard ones go to CP-SAT,
+which has a bound even where it is cut short. See journal/decisions/compiling-an-edit.md.
 """
 
+import math
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from itertools import chain
-from typing import NamedTuple
+from collections.abc import Iterator, Sequence
+from itertools import chain, islice
+from typing import Any, NamedTuple
 
 from tasuki.split.carry import _maximum
 
 Literal = int
 """Twice the number of a variable, plus 1 if it is negated. So `literal ^ 1` is its opposite."""
-Sum = Iterable[tuple[Literal, int]]
+Sum = Sequence[tuple[Literal, int]]
 """Literals, each with the weight that it adds where it holds."""
 
 TRUE, FALSE = 0, 1
-MOST_CONFLICTS = 30_000
-"""The work allowed for one search, which is some tenths of a second. Unlike a clock, it repeats."""
-_NARROWINGS = 6
+_MOST_CONFLICTS = 8000
+"""The work allowed to `_maximum.c`, which is under a tenth of a second. Unlike a clock, it repeats."""
+_ATTEMPTS_FOR_ONE_SUM, _ATTEMPTS_FOR_SEVERAL = ((False, 0.2), (True, 0.2)), ((False, 2.0),)
+"""Whether CP-SAT goes by unsatisfiable cores, and the work allowed to it, at about a second a unit."""
 
 
 class Maximum(NamedTuple):
@@ -33,7 +35,7 @@ class Maximum(NamedTuple):
 class Clauses:
     def __init__(self) -> None:
         self.variables = 1
-        self.flat = [1, TRUE]
+        self._flat = [1, TRUE]
         """Each clause's size, and then its literals."""
 
     def new_literal(self) -> Literal:
@@ -42,8 +44,8 @@ class Clauses:
 
     def require_any(self, *literals: Literal) -> None:
         distinct = set(literals)
-        self.flat.append(len(distinct))
-        self.flat += distinct
+        self._flat.append(len(distinct))
+        self._flat += distinct
 
     def require_at_most_one(self, literals: Sequence[Literal]) -> None:
         any_earlier = literals[0]
@@ -64,28 +66,65 @@ class Clauses:
         for literal in literals:
             self.require_any(some, literal ^ 1)
 
-    def maximum(self, sums: Iterable[Sum], ceiling: int, *, conflicts: int = MOST_CONFLICTS) -> Maximum:
-        """Maximise the least of up to four sums. The bound is from 0 to `ceiling`.
+    def __iter__(self) -> Iterator[list[Literal]]:
+        numbers = iter(self._flat)
+        return (list(islice(numbers, size)) for size in numbers)
 
-        A search that is cut short has proven nothing. Shorter ones then halve the gap between the best
-        solution and the bound, each by trying to prove that no solution is worth more than its middle.
-        """
-        problem = self.variables, array("i", self.flat).tobytes(), list(map(_encoded, sums))
-        bound, values, floor, unproven = ceiling, b"", 0, 0
-        for attempt in range(1 + _NARROWINGS):
-            found, solution, is_proven = _maximum.run(
-                *problem, floor, bound, conflicts // (3 if attempt else 1)
-            )
-            if found > floor:
-                values = solution
-            if is_proven and (found > floor or not attempt):
-                return Maximum(min(found, bound), values)
-            if is_proven:
-                bound = floor
-            else:
-                unproven = found
-            floor = (unproven + bound) // 2
+    def maximum(
+        self, common: Sum, ceiling: int, others: Sequence[Sum] = (), *, conflicts: int = _MOST_CONFLICTS
+    ) -> Maximum:
+        """Maximise a sum, plus the least of 0 and up to three `others`. The bound is from 0 to `ceiling`."""
+        sums = [_encoded([*common, *other]) for other in ((), *others)]
+        clauses = array("i", self._flat).tobytes()
+        best, values, is_proven = _maximum.run(self.variables, clauses, sums, ceiling, conflicts)
+        if is_proven:
+            return Maximum(min(best, ceiling), values if best else b"")
+        return self._by_cp_sat(common, others, best, Maximum(ceiling, values if best else b""))
+
+    def _by_cp_sat(self, common: Sum, others: Sequence[Sum], best: float, known: Maximum) -> Maximum:
+        """`best` is what the `known` solution is worth."""
+        # Importing OR-Tools takes half a second and 100 MB, which only a process that splits should pay.
+        from ortools.sat.python import cp_model
+
+        model = cp_model.CpModel()
+        variables = [model.new_bool_var("") for _ in range(self.variables)]
+        literals = [literal for variable in variables for literal in (variable, ~variable)]
+        for clause in self:
+            model.add_bool_or([literals[each] for each in clause])
+        worth, *totals = (
+            cp_model.LinearExpr.sum([weight * literals[literal] for literal, weight in addends])
+            for addends in (common, *others)
+        )
+        if others:
+            worth -= (loss := model.new_int_var(0, 1 << 24, ""))
+            model.add(worth <= known.bound)
+            for total in totals:
+                model.add(loss + total >= 0)
+        model.maximize(worth)
+        bound, values = known
+        for by_cores, work in _ATTEMPTS_FOR_SEVERAL if others else _ATTEMPTS_FOR_ONE_SUM:
+            solver = cp_model.CpSolver()
+            _set_parameters(solver.parameters, work, by_cores=by_cores)
+            if solver.solve(model) in (cp_model.OPTIMAL, cp_model.FEASIBLE):
+                bound = min(bound, max(0, math.floor(solver.best_objective_bound + 0.01)))
+                if solver.objective_value > best:
+                    best, values = solver.objective_value, bytes(map(solver.value, variables))
+            if bound <= best:
+                break
         return Maximum(bound, values)
+
+
+def _set_parameters(parameters: Any, work: float, *, by_cores: bool) -> None:
+    parameters.num_workers = 1
+    parameters.optimize_with_core = by_cores
+    parameters.cover_optimization = False
+    # The model is small and all clauses, so whatever comes before the plain search only takes time.
+    parameters.cp_model_presolve = by_cores
+    parameters.max_presolve_iterations = 1
+    parameters.linearization_level = 0
+    parameters.cp_model_probing_level = 0
+    parameters.symmetry_level = 0
+    parameters.max_deterministic_time = work
 
 
 def _encoded(addends: Sum) -> tuple[int, bytes]:

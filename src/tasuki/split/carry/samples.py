@@ -164,7 +164,8 @@ class Samples:
         operands = [self._columns[operand] for operand in term.operands]
         match term.kind:
             case "?":
-                return operands[2] + (operands[0] != 0) * (operands[1] - operands[2])
+                chosen: _Column = operands[2] + (operands[0] != 0) * (operands[1] - operands[2])
+                return chosen
             case "among":
                 return sum((operands[0] == value & _LOW_BITS for value in term.values), operands[0] * 0)
             case "not":

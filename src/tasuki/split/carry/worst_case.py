@@ -42,8 +42,6 @@ def most_excess(
 
 
 class _Model:
-    """The excess is the least of `_sums`: without growth, and with each growth that applies."""
-
     def __init__(self, weights: Mapping[Condition, int], growth: Sequence[Growth]) -> None:
         self._clauses = Clauses()
         self._equalities: dict[Term, dict[int, Literal]] = defaultdict(dict)
@@ -53,12 +51,12 @@ class _Model:
         holds: dict[Condition, Literal] = {}
         for gate in gates_of(weights):
             holds[gate] = self._gate(gate, [holds[operand] for operand in gate.operands])
-        excess = [(holds[condition], weight) for condition, weight in weights.items()]
-        self._sums = [excess, *(excess + self._less_growth(case) for case in growth)]
+        self._excess = [(holds[condition], weight) for condition, weight in weights.items()]
+        self._growth = [self._less_growth(case) for case in growth]
         self._define_facts()
 
     def maximum(self, ceiling: int) -> Excess:
-        bound, values = self._clauses.maximum(self._sums, ceiling)
+        bound, values = self._clauses.maximum(self._excess, ceiling, self._growth)
         return Excess(bound, self._packet(values) if values else {})
 
     def _packet(self, values: Sequence[int]) -> Packet:
