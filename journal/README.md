@@ -120,6 +120,7 @@ One that is *superseded in part* says at its top by what.
 - [One table of run states, and a stop with no timer for packets](decisions/one-table-of-run-states.md)
 - [Packet-ins and digests wait in one queue, with a cursor for each role](decisions/controller-queues.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
+- [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 
 ## Runs
 

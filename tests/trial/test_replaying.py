@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from tasuki import trial
+from tasuki import p4, trial
 from tasuki.emulator.engine import Cells, Segment
 from tasuki.emulator.engine.sandbox import cells_of
 from tasuki.forwarding.pages import RegisterCopy, Shape
+from tests.support import commands
 from tests.trial.firewall import (
     EXAMPLES,
     REPLY,
@@ -109,3 +110,18 @@ def test_a_sandbox_runs_as_a_switch_does_and_reserves_no_room_for_writes(name):
     for packet in json.loads((EXAMPLES / f"vectors/{name}.json").read_text())["packets"]:
         expected = [(packet["out_port"], bytes.fromhex(packet["out"]))] if packet["out"] else []
         assert sandbox.process_copies(packet["port"], bytes.fromhex(packet["in"]), 0) == expected
+
+
+def test_a_sandbox_picks_among_a_selectors_actions_as_the_interpreter_does():
+    actions = [{"action_name": "show", "action_params": {"value": value}} for value in (1, 2, 3)]
+    program = p4.load_program(commands.PROGRAM)
+    [key] = next(table.keys for name, table in program.tables().items() if name.endswith("spread"))
+    row = {"table": "spread", "match": {key.name: 0}, "actions": actions}
+    entries, segment = p4.load_entries({"table_entries": [row]}, program), Segment(program)
+    sandbox, shown = segment.sandbox(segment.load_bank(entries), {}), set()
+    for address in range(32):
+        frame = commands.frame(commands.SPREAD, address=address)
+        outcome = p4.Interpreter(program, entries).process(1, frame)
+        assert sandbox.process_copies(1, frame, 0) == [(outcome.port, outcome.frame)]
+        shown.add(commands.shown_in(outcome.frame))
+    assert shown == {1, 2, 3}

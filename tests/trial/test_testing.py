@@ -4,8 +4,10 @@ import json
 from random import Random
 
 import pytest
+from typer.testing import CliRunner
 
 from tasuki import p4, trial
+from tasuki.cli.root import app
 from tasuki.client.testing import run_tests_of
 from tasuki.errors import InputError
 from tasuki.inputs import read_tests
@@ -164,3 +166,12 @@ def test_large_tables_are_looked_up_as_the_reference_interpreter_does():
         assert outcome == p4.Interpreter(version.program, version.entries).process(1, frame)
         marks.add(outcome.frame[15])
     assert len(marks) > 20
+
+
+def test_placing_offline_refuses_a_deployment_that_fails_its_tests(tmp_path):
+    (tmp_path / "deployments").mkdir()
+    (tmp_path / "fabric.json").symlink_to(EXAMPLES / "fabric.json")
+    (tmp_path / "deployments/one.json").write_text(json.dumps(inverted(FIREWALL) | {"tests": [OPEN]}))
+    result = CliRunner().invoke(app, ["place", str(tmp_path), "--out", str(tmp_path / "out")])
+    [refused] = json.loads((tmp_path / "out/plan.json").read_text())["refused"]
+    assert (result.exit_code, refused["reasons"][0]["code"]) == (3, "test_failed")

@@ -9,7 +9,6 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice, zip_longest
-from random import Random
 from typing import Any, NamedTuple, Protocol
 
 from tasuki import api, p4
@@ -119,13 +118,13 @@ def _kind_of_change(before: _Ending, after: _Ending) -> Hashable:
 
 
 def _choose(sample: Sample, kinds: Sequence[Sequence[int]], old: Side, new: Side) -> set[int]:
-    """Draw the packets to trace from each kind in turn, without drawing the same bytes twice for one."""
+    """Take different packets from each kind in turn. The earliest need least of the sample run again."""
     nodes = len(old.version.nodes) + len(new.version.nodes)
     most = min(max(_NODES_TO_TRACE // max(nodes, 1), _FEWEST_TRACED), _MOST_TRACED)
-    random, queues = Random(0), []
+    queues = []
     for indexes in kinds[:most]:
         distinct: dict[SampledPacket, int] = {}
-        for index in random.sample(indexes, len(indexes)):
+        for index in indexes:
             distinct.setdefault(sample.packets[index], index)
         queues.append(distinct.values())
     in_turn = (index for turn in zip_longest(*queues) for index in turn if index is not None)
