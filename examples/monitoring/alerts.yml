@@ -59,6 +59,7 @@ groups:
             (time() - tasuki_deployment_acknowledged_timestamp_seconds > 60)
             and (tasuki_deployment_live_version < tasuki_deployment_version)
             and (tasuki_deployment_paused == 0)
+            unless (tasuki_deployment_reachable_version == tasuki_deployment_version and on () tasuki_machine_down{state="silent"})
           )
         labels: {severity: warning}
         annotations:
@@ -67,10 +68,14 @@ groups:
 
   - name: drops-only-without-a-path
     rules:
+      # TasukiMachineIsSilent stands for the tenants that have a rack on that machine.
       - alert: TasukiFlowsHaveNoPath
         expr: >-
-          max by (deployment, tenant) (tasuki_deployment_stranded_pairs) > 0
-          or max by (deployment, tenant) (increase(deployment_reason:tasuki_packets_dropped:max{reason="no_path"}[1m])) > 0
+          (
+            max by (deployment, tenant) (tasuki_deployment_stranded_pairs) > 0
+            or max by (deployment, tenant) (increase(deployment_reason:tasuki_packets_dropped:max{reason="no_path"}[1m])) > 0
+          )
+          unless on (deployment) (tasuki_deployment_unreachable_ports > 0 and on () tasuki_machine_down)
         labels: {severity: critical}
         annotations:
           summary: Some flows of {{ $labels.deployment }} have no path left. Their drops are counted.
@@ -97,36 +102,49 @@ groups:
 
   - name: every-part-runs
     rules:
+      # The parts of a machine that is down have the label `machine`, and raise no alert of their own.
+      - alert: TasukiMachineIsSilent
+        expr: max by (machine) (tasuki_machine_down{state="silent"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Nothing on machine {{ $labels.machine }} answers. Its racks have no path, and hold back live_version.
+          action: "Bring it back. Or make sure that it is off, and run `tasuki machines off {{ $labels.machine }}`."
+      - alert: TasukiMachineIsOff
+        expr: max by (machine) (tasuki_machine_down{state="off"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Machine {{ $labels.machine }} is off. The cluster lacks its nodes and its part of the control plane.
+          action: "Start it. Or run `tasuki machines drain {{ $labels.machine }}`, and then `tasuki cluster remove {{ $labels.machine }}`."
       - alert: TasukiStoreMemberIsDown
-        expr: max by (name) (tasuki_part_down{role="store"}) > 0
+        expr: max by (name) (tasuki_part_down{role="store", machine=""}) > 0
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.name }} is down. Without one more member, nothing can be acknowledged."
           action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine. Add --wipe if its disk is bad."
       - alert: TasukiOrchestratorIsDown
-        expr: max by (name) (tasuki_part_down{role="orchestrator"}) > 0
+        expr: max by (name) (tasuki_part_down{role="orchestrator", machine=""}) > 0
         for: 10s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.name }} is down. It cannot take over if the leader fails."
           action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine."
       - alert: TasukiControllerIsDown
-        expr: max by (name) (tasuki_part_down{role="controller"}) > 0
+        expr: max by (name) (tasuki_part_down{role="controller", machine=""}) > 0
         for: 10s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.name }} is down. The other controllers have its switches."
           action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine."
       - alert: TasukiSwitchIsDown
-        expr: max by (name) (tasuki_part_down{role="switch"}) > 0
+        expr: max by (name) (tasuki_part_down{role="switch", machine=""}) > 0
         for: 10s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.name }} is down. Traffic goes around it."
           action: "Start it again, or `tasuki drain {{ $labels.name }}` if it will be away for long."
       - alert: TasukiEndpointIsDown
-        expr: max by (name) (tasuki_part_down{role="endpoint"}) > 0
+        expr: max by (name) (tasuki_part_down{role="endpoint", machine=""}) > 0
         for: 10s
         labels: {severity: critical}
         annotations:

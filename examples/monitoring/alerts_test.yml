@@ -60,3 +60,23 @@ tests:
             exp_annotations:
               summary: A certificate of a ends within 30 days. Its peers will then refuse it.
               action: Rotate the certificates, as docs/operating.md describes.
+
+  - name: one alert stands for a silent machine, its parts and its racks' flows
+    interval: 1m
+    input_series:
+      - {series: 'tasuki_machine_down{machine="c", state="silent"}', values: 1x3}
+      - {series: 'tasuki_part_down{role="switch", name="leaf-c1", machine="c"}', values: 1x3}
+      - {series: 'tasuki_part_down{role="store", name="store-2", machine="c"}', values: 1x3}
+      - {series: 'tasuki_deployment_stranded_pairs{deployment="fw"}', values: 5x3}
+      - {series: 'tasuki_deployment_unreachable_ports{deployment="fw"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: TasukiSwitchIsDown, exp_alerts: []}
+      - {eval_time: 2m, alertname: TasukiStoreMemberIsDown, exp_alerts: []}
+      - {eval_time: 2m, alertname: TasukiFlowsHaveNoPath, exp_alerts: []}
+      - eval_time: 2m
+        alertname: TasukiMachineIsSilent
+        exp_alerts:
+          - exp_labels: {machine: c, severity: critical}
+            exp_annotations:
+              summary: Nothing on machine c answers. Its racks have no path, and hold back live_version.
+              action: "Bring it back. Or make sure that it is off, and run `tasuki machines off c`."

@@ -10,6 +10,7 @@ from tests.simulator.copies import CopyingWorld
 from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
+from tests.simulator.moves import MovingWorld
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.promises import LOSS, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
@@ -28,6 +29,7 @@ WORLDS = {
     "lasting": (LastingWorld, "faults do not heal, and racks may be idle"),
     "silence": (SilentWorld, "a machine falls silent, may be given up, and returns"),
     "refits": (RefittingWorld, "the fabric changes, and machines are upgraded"),
+    "moves": (MovingWorld, "switches also move between machines"),
     "stops": (StoppingWorld, "the cluster is stopped, started and restored"),
     "liveness": (PatientWorld, "one operation at a time, with rest between"),
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),

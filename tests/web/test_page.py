@@ -192,6 +192,21 @@ def test_a_tenant_sees_only_its_own_even_after_the_operator(page, visit, rig):
         expect(page.locator(".notice")).to_have_count(0)
 
 
+def test_a_silent_machine_is_named_once_and_its_stranded_tenants_are_not_live(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    silent = rig.client.machines()[0].model_copy(update={"state": "silent"}).model_dump()
+    failures = [{"role": "switch", "name": SPINE, "since_s": 0}]
+    cluster = rig.client.cluster().model_dump() | {"machines_down": [silent], "failures": failures}
+    stranded = rig.client.deployment("app").model_dump() | {
+        "stranded": [{"code": "no_path", "message": "None."}]
+    }
+    page.route(re.compile(r"/v1/cluster(\?|$)"), lambda route: route.fulfill(json=cluster))
+    page.route(re.compile(r"/v1/deployments(\?|$)"), lambda route: route.fulfill(json=[stranded]))
+    visit()
+    expect(page.locator(".notice")).to_contain_text("tasuki machines off local")
+    expect(page.locator(".panel")).to_contain_text("Live0 / 1")
+
+
 def test_when_the_leader_goes_the_page_says_so_and_then_follows_the_next(page, visit, rig):
     old = rig.client.cluster().leader
     visit()

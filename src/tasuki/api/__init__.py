@@ -55,6 +55,7 @@ from tasuki.api.fabric import (
     Use,
 )
 from tasuki.api.hardware import (
+    REMOVED_MACHINE,
     FabricChange,
     FabricPlan,
     Home,
@@ -62,6 +63,8 @@ from tasuki.api.hardware import (
     MachineOrders,
     MachineReport,
     ModelChange,
+    Move,
+    MoveRequest,
     Software,
     SpeedChange,
 )
@@ -105,6 +108,7 @@ __all__ = [
     "NAME_PATTERN",
     "OWN_DROPS",
     "PROBLEM_MEDIA_TYPE",
+    "REMOVED_MACHINE",
     "USUAL_SAMPLING_S",
     "Acknowledgement",
     "BlockedSwitch",
@@ -158,6 +162,8 @@ __all__ = [
     "MaintenancePlan",
     "MaintenanceRequest",
     "ModelChange",
+    "Move",
+    "MoveRequest",
     "NewTenant",
     "Plan",
     "PlannedMove",

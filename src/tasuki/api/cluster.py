@@ -7,7 +7,7 @@ from pydantic import AfterValidator, Field
 
 from tasuki.api.base import Document, Input, Reason
 from tasuki.api.fabric import SwitchState
-from tasuki.api.hardware import FabricChange
+from tasuki.api.hardware import FabricChange, Machine
 
 Vni = Annotated[int, Field(ge=0, lt=1 << 24)]
 Cidr = Annotated[str, AfterValidator(lambda text: str(ipaddress.ip_network(text)))]
@@ -46,6 +46,8 @@ class Cluster(Document):
     endpoints_down: tuple[str, ...]
     failures: tuple[Failure, ...] = ()
     """Every part that is down, but for drained switches."""
+    machines_down: tuple[Machine, ...] = ()
+    """Those that are silent or off."""
     fabric_change: FabricChange | None = None
     """One that is under way."""
     upgrading: tuple[str, ...] = ()

@@ -4,8 +4,11 @@ from typing import Annotated, Literal
 
 from pydantic import ConfigDict, Field
 
-from tasuki.api.base import Document, Reason
+from tasuki.api.base import Document, Input, Reason
 from tasuki.api.fabric import LinkEnds
+
+REMOVED_MACHINE = "has been removed from the cluster."
+"""Ends the refusal of a report from such a machine, whose supervisor then stops."""
 
 
 class ModelChange(Document):
@@ -71,6 +74,18 @@ class Software(_Report):
 
 class Machine(Document):
     name: str
+    state: Literal["up", "degraded", "silent", "off"] = "up"
+    """Nothing on a `silent` machine answers, and an `off` one is silent and given up by the operator."""
+    silent_s: float | None = None
+    """For at least how long its supervisor has not reported. Null while it does."""
+    off_in_s: float | None = None
+    """If the operator has said that it is off, how long it is until that counts."""
+    nodes: tuple[str, ...] = ()
+    control: tuple[str, ...] = ()
+    """Its switches and racks, and its processes of the control plane."""
+    nodes_down: int = 0
+    layout: str = "1"
+    """Names the machines that its cluster file has. All machines should have the same."""
     version: str
     """Of its supervisor. During an upgrade, the `outdated` processes run an earlier one."""
     outdated: tuple[str, ...]
@@ -80,6 +95,26 @@ class Machine(Document):
     waiting_for: str | None
     """What its restarts wait for. Null if there are none."""
     blocked: tuple[Reason, ...]
+
+
+class MoveRequest(Input):
+    nodes: list[str]
+    to: str | None = None
+    """By default each domain goes to the machine with fewest nodes, of those that have none of these."""
+    allow_drops: bool = False  # For its gain and its price, see `_AllowDrops` in cli/remote/machines.py.
+    """Also move racks that have ports, and switches that some flows cannot do without."""
+
+
+class Move(Document):
+    """How far a move of nodes between machines has come. There is none once `waiting_for` is null."""
+
+    targets: dict[str, str]
+    """The nodes that have yet to answer on their new machines."""
+    waiting_for: str | None = None
+    blocked: tuple[Reason, ...] = ()
+    """Why that will not come by itself. It is tried again and again, and can be cancelled."""
+    staying: tuple[Reason, ...] = ()
+    """Only in the answer to the request: why some racks are left out."""
 
 
 class Home(_Report):
@@ -101,6 +136,7 @@ class MachineReport(_Report):
     """The boot of each process that runs an earlier Tasuki, or an earlier model of switch."""
     is_upgrading: bool = False
     secrets: list[Annotated[str, Field(max_length=100)]] = Field(default_factory=list, max_length=2)
+    layout: str = Field(default="1", max_length=100)
     homes: list[Home] = Field(default_factory=list)
     """Those of the nodes that it is to add, with the addresses that it has chosen."""
 

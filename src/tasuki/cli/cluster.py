@@ -21,7 +21,9 @@ PANEL = "Run a cluster"
 
 app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
-cluster_app = typer.Typer(no_args_is_help=True, help="Prepare, stop and start a cluster; rotate its secrets.")
+cluster_app = typer.Typer(
+    no_args_is_help=True, help="Prepare, stop and start a cluster; change its machines and secrets."
+)
 
 State = Annotated[
     Path, typer.Option("--state", envvar="TASUKI_STATE", metavar="DIR", help="The cluster's state folder.")
@@ -205,7 +207,7 @@ def init(
     from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY
     from tasuki.cluster.layout.machines import draft_cluster
 
-    _require_absent(out)
+    require_absent(out)
     blueprint = draft_cluster(
         _read_fabric(fabric),
         _hosts(machine),
@@ -248,7 +250,7 @@ def rotate(
     from tasuki.cluster.layout.machines import with_new_secrets
 
     if file and out:
-        _require_absent(out)
+        require_absent(out)
         old = Blueprint.read(file)
         new, authorities = with_new_secrets(old), out.with_name(f"{out.name}.pem")
         new.write(out)
@@ -265,10 +267,10 @@ def rotate(
 
 @cluster_app.command()
 def use(
-    file: Annotated[Path, typer.Argument(help="From `tasuki cluster rotate`.", dir_okay=False, exists=True)],
+    file: Annotated[Path, typer.Argument(help="The next cluster file.", dir_okay=False, exists=True)],
     state: State,
 ) -> None:
-    """Give this machine new secrets. Once all have them, they change over together: see `tasuki machines`.
+    """Give this machine a file from `cluster rotate`, `add`, `move` or `remove`. Then see `tasuki machines`.
 
     Example:
       tasuki cluster use kestrel-2.cluster --state /var/lib/tasuki
@@ -278,11 +280,18 @@ def use(
     from tasuki.errors import ConflictError
 
     rotated = Blueprint.read(file)
+    running = RunningCluster(state)
+    if rotated.layout not in Blueprint.read(running.state.blueprint_file).layouts:
+        running.change_layout_to(rotated)
+        typer.echo(
+            f"This machine has the layout {rotated.layout}. `tasuki machines` shows how far all have come."
+        )
+        return
     under_way = _secrets_in_use(state, rotated)
     if len(under_way) > 1 and rotated.secrets().label not in under_way:
         raise ConflictError("Other machines have been given another file. All must get the same one.")
-    RunningCluster(state).rotate_to(rotated)
-    typer.echo("This machine has the new secrets. `tasuki machines` shows how far all have come.")
+    running.rotate_to(rotated)
+    typer.echo("This machine has that file's secrets. `tasuki machines` shows how far all have come.")
 
 
 def _secrets_in_use(state: Path, rotated: "Blueprint") -> set[str]:
@@ -329,7 +338,7 @@ def start_cluster(session: "Session") -> None:
     session.say({"stopped": False}, "The deployments are being loaded.")
 
 
-def _require_absent(out: Path) -> None:
+def require_absent(out: Path) -> None:
     from tasuki.errors import ConflictError
 
     if out.exists():

@@ -6,7 +6,7 @@ import typer
 from typer.core import TyperGroup
 
 from tasuki import __version__
-from tasuki.cli import cluster, demo, generate, monitoring, place, remote, store, traffic
+from tasuki.cli import cluster, demo, generate, membership, monitoring, place, remote, store, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote import hardware
 from tasuki.errors import TasukiError
@@ -42,6 +42,7 @@ app.add_typer(traffic.app)
 app.add_typer(generate.app)
 app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)
 app.add_typer(hardware.fabric_app, name="fabric", rich_help_panel=remote.fabric.PANEL)
+cluster.cluster_app.add_typer(membership.app)
 app.add_typer(cluster.cluster_app, name="cluster", rich_help_panel=cluster.PANEL)
 app.add_typer(store.app, name="store", rich_help_panel=cluster.PANEL)
 

@@ -328,6 +328,45 @@ class Client:
     def machines(self) -> list[api.Machine]:
         return self._get(list[api.Machine], "machines")
 
+    def machine(self, name: str) -> api.Machine:
+        known = {each.name: each for each in self.machines()}
+        if name not in known:
+            raise NotFoundError(f"There is no machine named {name}. There are: {', '.join(known)}.")
+        return known[name]
+
+    def say_machine_is_off(self, name: str) -> api.Machine:
+        return self._ask(api.Machine, Request("PUT", _path("machines", name, "off"), SOLVE_TIMEOUT_S))
+
+    def wait_until_off(self, name: str, *, timeout_s: float = 300.0) -> api.Machine:
+        """Until the operator's word counts, or the machine answers after all."""
+        deadline_s = time.monotonic() + timeout_s
+        while (machine := self.machine(name)).off_in_s:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(f"Machine {name} is given up in {machine.off_in_s:.0f} s.")
+            time.sleep(POLL_S)
+        return machine
+
+    def move_nodes(self, wanted: api.MoveRequest) -> api.Move:
+        return self._tell(api.Move, "PUT", wanted, "fabric", "move")
+
+    def move(self) -> api.Move:
+        return self._get(api.Move, "fabric", "move")
+
+    def wait_until_moved(
+        self, *, timeout_s: float = 1800.0, on_progress: Callable[[api.Move], object] = lambda _: None
+    ) -> api.Move:
+        """Until every node answers on its new machine, or all that are left are blocked."""
+        deadline_s = time.monotonic() + timeout_s
+        while (move := self.move()).waiting_for and not move.blocked:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(f"The move still waits for {move.waiting_for}. It goes on.")
+            on_progress(move)
+            time.sleep(POLL_S)
+        return move
+
+    def cancel_move(self) -> None:
+        self._do("DELETE", "fabric", "move")
+
     def switch(self, name: str) -> api.SwitchDetail:
         return self._get(api.SwitchDetail, "switches", name)
 

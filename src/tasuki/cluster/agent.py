@@ -43,6 +43,10 @@ TakePort = Callable[[], int]
 """Gives a port on this machine that nothing else has."""
 
 
+class RemovedError(ConflictError):
+    """The leader's cluster file no longer has this machine."""
+
+
 async def ask_leader(
     client: httpx.AsyncClient, blueprint: Blueprint, method: str, path: str, body: api.Document
 ) -> httpx.Response | None:
@@ -106,7 +110,7 @@ class Agent:
         self._chosen: dict[int, dict[str, str]] = {}
 
     async def run(self, *, is_checked: bool) -> None:
-        """Runs until cancelled, or until the leader says that this version cannot work with the others."""
+        """Runs until cancelled, or until the leader says that this version or this machine has no place."""
         while not is_checked:
             async with self._new_client(self._supervisor.blueprint) as client:
                 is_checked = await check_software(client, self._supervisor.blueprint, self._machine)
@@ -117,6 +121,8 @@ class Agent:
                 while self._supervisor.blueprint is blueprint:
                     try:
                         is_busy = await self._exchange(client)
+                    except RemovedError:
+                        raise
                     except Exception:  # The machine's processes must not end for it.
                         log.exception("an order failed, and will be tried again")
                         is_busy = False
@@ -131,6 +137,7 @@ class Agent:
             outdated=supervisor.outdated(),
             is_upgrading=supervisor.is_upgrading,
             secrets=list(supervisor.secret_labels()),
+            layout=supervisor.blueprint.layout,
             homes=[
                 api.Home(machine=self._machine, device_id=n, addresses=at) for n, at in self._chosen.items()
             ],
@@ -138,6 +145,8 @@ class Agent:
         answer = await ask_leader(
             client, supervisor.blueprint, "PUT", f"/v1/machines/{self._machine}", report
         )
+        if answer is not None and not answer.is_success and api.REMOVED_MACHINE in answer.text:
+            raise RemovedError(api.Problem.model_validate_json(answer.content).detail)
         if answer is None or not answer.is_success:
             return True
         orders = api.MachineOrders.model_validate_json(answer.content)
@@ -163,6 +172,13 @@ class Agent:
         if homeless:
             self.has_reported.set()
             return
+        if (
+            unknown := {home.machine for home in orders.homes.values()}
+            - self._supervisor.blueprint.machines.keys()
+        ):
+            raise ConflictError(
+                f"This machine does not know {min(unknown)}: give it the latest cluster file."
+            )
         started = await self._supervisor.adopt(partial(_with_fabric, fabric=fabric, homes=orders.homes))
         self._starting = self._supervisor.blueprint.processes.keys() & {*self._starting, *started}
         if self._starting and not await self._have_all_started():
@@ -197,19 +213,21 @@ class Agent:
         roles = {name: supervisor.blueprint.processes[name].role for name in due}
         await asyncio.gather(*(supervisor.restart(name) for name in due if roles[name].is_node))
         for role, name in itertools.product((Role.CONTROLLER, Role.ORCHESTRATOR, Role.STORE), due):
-            if roles[name] is not role or (role is Role.STORE and not await self._can_spare(name)):
+            if roles[name] is not role or (
+                role is Role.STORE and not await can_spare(name, supervisor.blueprint, self._state)
+            ):
                 continue
             await supervisor.restart(name)
             await _until_listening(supervisor.blueprint.address(name, PORTS_OF[role][0]))
 
-    async def _can_spare(self, member: str) -> bool:
-        """Say whether the store's other members all answer, so that it keeps its quorum without this one."""
-        from tasuki.store import open_store
 
-        blueprint = self._supervisor.blueprint
-        async with open_store(blueprint.store_url(self._state)) as store:
-            silent = await store.silent_members(_ANSWER_WITHIN_S)
-        return set(silent) <= {str(blueprint.address(member, "client"))}
+async def can_spare(member: str, blueprint: Blueprint, state: StateFolder) -> bool:
+    """Say whether the store's other members all answer, so that it keeps its quorum without this one."""
+    from tasuki.store import open_store
+
+    async with open_store(blueprint.store_url(state)) as store:
+        silent = await store.silent_members(_ANSWER_WITHIN_S)
+    return set(silent) <= {str(blueprint.address(member, "client"))}
 
 
 def _role(node: str, fabric: Fabric) -> Role:
@@ -228,12 +246,11 @@ def _with_fabric(blueprint: Blueprint, fabric: Fabric, homes: Mapping[str, api.H
             role = _role(name, fabric)
             ports = {port: host_and_port(home.addresses[port])[1] for port in PORTS_OF[role]}
             processes[name] = Process(role, home.device_id, home.machine, ports)
-    probes = {machine: blueprint.process_probe(machine) for machine in blueprint.machines}
     return replace(
         blueprint,
         processes=processes,
         fabric=msgspec.json.decode(dump_fabric(fabric)),
-        probe_ports={machine: probe.port for machine, probe in probes.items() if probe},
+        probe_ports=blueprint.all_probe_ports(),
     )
 
 

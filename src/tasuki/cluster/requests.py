@@ -42,7 +42,13 @@ class Rotate(msgspec.Struct, frozen=True, tag=True):
     document: bytes
 
 
-Request = StartProcess | StopProcess | Upgrade | Rotate
+class ChangeLayout(msgspec.Struct, frozen=True, tag=True):
+    """Take on the machines and the control plane of this cluster file."""
+
+    document: bytes
+
+
+Request = StartProcess | StopProcess | Upgrade | Rotate | ChangeLayout
 
 
 class Reply(msgspec.Struct, frozen=True):

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from tasuki.cluster.requests import Rotate, StartProcess, StopProcess, ask
+from tasuki.cluster.requests import ChangeLayout, Rotate, StartProcess, StopProcess, ask
 from tasuki.cluster.state import ProcessInfo, Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 
@@ -54,6 +54,10 @@ class RunningCluster:
     def rotate_to(self, rotated: "Blueprint") -> None:
         """Have this machine begin to change to a blueprint's secrets."""
         ask(self.state, Rotate(msgspec.json.encode(rotated)))
+
+    def change_layout_to(self, changed: "Blueprint") -> None:
+        """Have this machine take on a later layout. It stops if that no longer has it."""
+        ask(self.state, ChangeLayout(msgspec.json.encode(changed)))
 
     def rotate_alone(self) -> None:
         """Give a cluster on one machine new secrets, and return once it has forgotten the old."""

@@ -19,18 +19,19 @@ import msgspec
 import structlog
 
 from tasuki import priorities
-from tasuki.cluster.agent import Agent, TakePort, check_software
-from tasuki.cluster.layout import rotation
+from tasuki.cluster.agent import Agent, TakePort, can_spare, check_software
+from tasuki.cluster.layout import membership, rotation
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.processes.children import open_fork_servers
 from tasuki.cluster.processes.messages import Inheritance
 from tasuki.cluster.processes.supervisor import Supervisor
-from tasuki.cluster.requests import Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
+from tasuki.cluster.requests import ChangeLayout, Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import ConflictError, TasukiError
 from tasuki.software import THIS_SOFTWARE, Software
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
+from tasuki.wire.listener import Listener
 from tasuki.wire.overload import OverloadRelay
 from tasuki.wire.plain_http import checking_listeners_async
 from tasuki.wire.process_probe import ProcessProbe
@@ -81,6 +82,7 @@ class Service:
         self._conduct = conduct
         self._take_port = take_port
         self._members: dict[str, Member] = {}
+        self._witnesses: dict[str, Listener] = {}
         self._first_niceness = os.nice(0)
         self._is_ready = False
         self._has_leader = False
@@ -139,8 +141,8 @@ class Service:
                 await self._announce(blueprint, tasks, tasks.create_task(self._get_ready(blueprint, agent)))
             tasks.create_task(self._trim_logs())
             await self._told_to_stop.wait()
-            if len(blueprint.machines) == 1:
-                self._unsaved = await self._save_what_switches_hold()
+            is_alone = len(self._supervisor.blueprint.machines) == 1
+            self._unsaved = await self._save_what_switches_hold() if is_alone else None
             raise asyncio.CancelledError  # This ends every task and process, as a second signal does.
 
     async def _save_what_switches_hold(self) -> str | None:
@@ -184,10 +186,40 @@ class Service:
         self._supervisor.inherit(inheritance)  # Before any wait, during which one of them might end.
         for fork_server in fork_servers:
             tasks.create_task(fork_server.follow())
-        for member in self._members.values():
-            stack.callback(member.bear_witness().close)
+        stack.callback(self._close_witnesses)
+        self._follow_members(blueprint)
         await self._supervisor.start_all()
         return tasks
+
+    def _follow_members(self, blueprint: Blueprint) -> None:
+        """Look after just the store members that a blueprint gives this machine."""
+        wanted = members_of(blueprint, self._machine, self._state)
+        for name in self._members.keys() - wanted.keys():
+            del self._members[name]
+            self._witnesses.pop(name).close()
+        for name, fresh in wanted.items():
+            self._members.setdefault(name, fresh).blueprint = blueprint
+        for name in self._members.keys() - self._witnesses.keys():
+            self._witnesses[name] = self._members[name].bear_witness()
+
+    def _close_witnesses(self) -> None:
+        for witness in self._witnesses.values():
+            witness.close()
+
+    async def _change_layout(self, from_file: Blueprint) -> None:
+        """Take on a later layout, or stop if it no longer has this machine."""
+        supervisor, change = self._supervisor, partial(membership.with_later_layout, other=from_file)
+        staying = change(supervisor.blueprint).share(self._machine)
+        for name in [name for name, each in self._members.items() if each.is_running and name not in staying]:
+            if not await can_spare(name, supervisor.blueprint, self._state):
+                raise ConflictError(
+                    f"Another store member is down, so the store cannot do without {name} yet."
+                )
+        if self._machine in from_file.machines:
+            await supervisor.adopt(change, self._follow_members)
+        else:
+            log.info("this machine has been removed from the cluster, and stops")
+            self._told_to_stop.set()
 
     def _listen_for_stop(self, *, is_to_save: bool) -> None:
         """A signal begins a planned stop. One before any traffic can flow, or a second, ends all at once.
@@ -268,6 +300,8 @@ class Service:
                     case Rotate(document):
                         rotated = msgspec.json.decode(document, type=Blueprint)
                         await self._supervisor.adopt(partial(rotation.begin, rotated=rotated))
+                    case ChangeLayout(document):
+                        await self._change_layout(msgspec.json.decode(document, type=Blueprint))
                     case Upgrade() as upgrade:
                         await self._become(upgrade, writer)
             except (TasukiError, OSError, msgspec.DecodeError) as error:

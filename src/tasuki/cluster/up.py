@@ -11,7 +11,7 @@ from functools import partial
 import msgspec
 import structlog
 
-from tasuki.cluster.layout import drafting, rotation
+from tasuki.cluster.layout import drafting, membership
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, Machine
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
 from tasuki.cluster.processes.messages import Inheritance
@@ -63,10 +63,7 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
             last = Blueprint.read(state.blueprint_file)
             if last.id != blueprint.id:
                 raise ConflictError(f"{state.path} holds the state of another cluster.")
-            blueprint = replace(
-                blueprint, fabric=last.fabric, processes=last.processes, probe_ports=last.probe_ports
-            )
-            blueprint = rotation.resumed(blueprint, last)
+            blueprint = membership.resumed(blueprint, last)
         Service(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
 
 
@@ -98,6 +95,7 @@ def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:
     """Give a machine's added nodes free ports after those which it has. Machines of one host take turns."""
     host = blueprint.machines[machine].host
     last = max(port for process in blueprint.processes.values() for port in process.ports.values())
+    last = max([last, *blueprint.probe_ports.values()])
     sharing = sorted(name for name, each in blueprint.machines.items() if each.host == host)
     own = range(sharing.index(machine), 1 << 16, len(sharing))
     return partial(take_first, (port for port in own if port > last and is_free(port, host)))

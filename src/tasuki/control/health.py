@@ -5,6 +5,7 @@ Nothing is decided from this. The planner has its own, quicker view of the nodes
 
 import asyncio
 import contextlib
+import math
 import ssl
 import time
 from collections import defaultdict
@@ -18,17 +19,39 @@ from cryptography import x509
 from tasuki import api
 from tasuki.control.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.views.hardware import Presence
 from tasuki.errors import UnavailableError
 from tasuki.rollout import AdminState, Situation, State
+from tasuki.rollout.giving_up import missed_since_s
+from tasuki.rollout.hardware.outages import is_said_off, nodes_on
 from tasuki.store import Store
 
 LOOK_EVERY_S = 1.0
 ANSWER_WITHIN_S = 2.0
 _ON_TIME_WITHIN_S = 0.25
 RESTART_TAKES_S = 10.0
+_REPORTS_WITHIN_S = 5.0
+"""A supervisor reports every second, and gives an orchestrator 3 s to answer."""
 _MOST_NAMED = 4
 
 Parts = Mapping[str, api.Role]
+
+
+def presence_of(
+    machine: str, leader: Leader, settings: OrchestratorSettings, heard_s: Mapping[str, float]
+) -> Presence:
+    """Say what answers on a machine. `heard_s` has each supervisor's last report, on the monotonic clock."""
+    situation, control = leader.situation(), settings.machines.get(machine, ())
+    if time.monotonic() < heard_s.get(machine, -math.inf) + _REPORTS_WITHIN_S:
+        return Presence(control, None, is_silent=False)
+    nodes, down = nodes_on(situation, machine), situation.observed.down
+    has_a_controller = any(each.alive and each.name in control for each in leader.fleet.controllers())
+    answers = has_a_controller or any(node not in down for node in nodes)
+    silent_s = time.monotonic() - max(heard_s.get(machine, 0.0), leader.began_s)
+    if nodes and not answers and heard_s.get(machine, 0.0) < leader.began_s:  # An earlier leader missed it.
+        silent_s = max(silent_s, situation.now_s - max(missed_since_s(situation, node) for node in nodes))
+    is_unheard = silent_s > _REPORTS_WITHIN_S
+    return Presence(control, silent_s if is_unheard else None, is_silent=is_unheard and not answers)
 
 
 class Health:
@@ -101,14 +124,36 @@ class Health:
 
     async def _note(self, failed: Parts) -> None:
         new = {name: role for name, role in failed.items() if name not in self.failures}
-        back = {name: each.role for name, each in self.failures.items() if name not in failed}
-        for name in back:
-            del self.failures[name]
+        ended = [self.failures.pop(name) for name in self.failures.keys() - failed.keys()]
+        still_silent = self._leader.situation().observed.down  # Such a switch has only been drained.
+        back = {each.name: each.role for each in ended if each.name not in still_silent}
         for name, role in new.items():
             self.failures[name] = api.Failure(role=role, name=name, since_s=time.time() - LOOK_EVERY_S)
         if new or back:
             with contextlib.suppress(UnavailableError):  # While it is frozen, only `failures` says so.
                 await self._leader.change(partial(_record, new, back))
+
+
+async def record_silent_machines(
+    leader: Leader, settings: OrchestratorSettings, heard_s: Mapping[str, float]
+) -> None:
+    """Put each machine that falls silent on the timeline, until cancelled."""
+
+    def record(machine: str, given: Situation) -> State:
+        situation = given.draft()
+        message = f"Machine {machine} is silent. If it is off, run `tasuki machines off {machine}`."
+        situation.record("machine_silent", message)
+        return situation.state
+
+    known = set[str]()
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        unexplained = (name for name in leader.state.machines if not is_said_off(leader.state, name))
+        silent = {name for name in unexplained if presence_of(name, leader, settings, heard_s).is_silent}
+        for machine in sorted(silent - known):
+            with contextlib.suppress(UnavailableError):  # It is frozen.
+                await leader.change(partial(record, machine))
+        known = silent
 
 
 def _in_both(earlier: Parts, now: Parts) -> Parts:

@@ -15,7 +15,7 @@ from tasuki.control.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
 from tasuki.control.forgetting import forget_counts
 from tasuki.control.hangs import die_if_hung
-from tasuki.control.health import Health
+from tasuki.control.health import Health, record_silent_machines
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import FabricChangedError, Leader
@@ -182,6 +182,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         server.leader, server.health = leader, Health(leader, server.store, server.settings)
         tasks.create_task(server.health.run())
+        tasks.create_task(record_silent_machines(leader, server.settings, server.machines_heard_s))
         tasks.create_task(forget_counts(leader))
         tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()

@@ -22,6 +22,10 @@ class OrchestratorSettings:
     solver_processes: int | None = None
     store_members: Mapping[str, str] = field(default_factory=dict)
     """The names of the store's members, by their addresses."""
-    machines: tuple[str, ...] = ()
+    machines: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+    """Each machine's processes of the control plane."""
+    machines_for_nodes: tuple[str, ...] = ()
+    removed_machines: tuple[str, ...] = ()
+    layout: str = "1"
     certificate_files: tuple[Path, ...] = ()
     claim_on_store: str = ""

@@ -9,7 +9,7 @@ from tasuki.place import Placed, Placement, gate
 from tasuki.rollout.giving_up import with_the_word
 from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
-from tasuki.rollout.hardware.records import RESTART, RETIREMENT
+from tasuki.rollout.hardware.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.indexed import inverted
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.occupancies import occupancy_on
@@ -445,8 +445,18 @@ def end_maintenance(given: Situation, name: str, author: str) -> State:
 
 
 def _require_operators(name: str) -> None:
-    if name in (RETIREMENT, RESTART):
+    if name in (RETIREMENT, RESTART, MOVE):
         raise InputError(f"The maintenance named {name} is the cluster's own, and ends by itself.")
+
+
+def set_maintenance(draft: Situation, name: str, request: Maintenance | None) -> None:
+    """Make, change or end a request on the cluster's own behalf."""
+    before = replace(draft.state, maintenance=dict(draft.state.maintenance))
+    if request:
+        draft.state.maintenance[name] = request
+    else:
+        del draft.state.maintenance[name]
+    follow_maintenance(before, draft)
 
 
 def follow_maintenance(before: State, situation: Situation) -> None:

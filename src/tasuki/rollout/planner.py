@@ -28,7 +28,7 @@ from tasuki.rollout import (
     switches,
     upkeep,
 )
-from tasuki.rollout.hardware import changes, machines, restarts
+from tasuki.rollout.hardware import changes, machines, moves, restarts
 from tasuki.rollout.indexed import differences, mapped
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
@@ -86,6 +86,7 @@ def step(given: Situation) -> Procedure[State]:
     with situation.containing_faults(None):
         machines.advance(situation)
         changes.advance(situation)
+        moves.advance(situation)
     return situation.state
 
 

@@ -58,12 +58,15 @@ class Directory:
         """Name the machine of each node."""
         return {name: addresses.machine for name, addresses in self.nodes.items()}
 
-    def learn(self, added: Mapping[str, NodeAddresses]) -> None:
-        """Take in the nodes that the fabric has gained. Where it knows a device already, it knows better."""
-        for name, addresses in added.items():
-            if name not in self.nodes or self.nodes[name].device_id != addresses.device_id:
-                self.nodes[name] = addresses
-                vars(self).pop("hosts_by_port", None)
+    def learn(self, added: Mapping[str, NodeAddresses]) -> set[str]:
+        """Take in added and moved nodes, and return the new ones. Of a known device it knows better."""
+        news = {
+            n for n, at in added.items() if n not in self.nodes or self.nodes[n].device_id != at.device_id
+        }
+        for name in sorted(news):
+            self.nodes[name] = added[name]
+            vars(self).pop("hosts_by_port", None)
+        return news
 
     @functools.cached_property
     def hosts_by_port(self) -> Mapping[int, set[str]]:

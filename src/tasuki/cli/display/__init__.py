@@ -24,7 +24,14 @@ from tasuki.cli.display.fabric import (
     tenants,
     waves,
 )
-from tasuki.cli.display.hardware import fabric_change, fabric_plan, fabric_refusal, machines
+from tasuki.cli.display.hardware import (
+    fabric_change,
+    fabric_plan,
+    fabric_refusal,
+    machine_outage,
+    machines,
+    move,
+)
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.room import capacity
 from tasuki.cli.display.trials import tested_files
@@ -46,9 +53,11 @@ __all__ = [
     "fabric_change",
     "fabric_plan",
     "fabric_refusal",
+    "machine_outage",
     "machines",
     "maintenance",
     "maintenance_plan",
+    "move",
     "overview",
     "packets",
     "plain",

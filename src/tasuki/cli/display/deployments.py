@@ -9,6 +9,7 @@ from rich.text import Text
 from tasuki import api
 from tasuki.cli.display import trials
 from tasuki.cli.display.fabric import drained_share
+from tasuki.cli.display.hardware import machine_outage
 from tasuki.cli.display.words import (
     Lines,
     counted,
@@ -58,6 +59,8 @@ class Overview:
 def overview(shown: Overview) -> Lines:
     if shown.cluster:
         yield from _cluster(shown.cluster, shown.maintenance)
+        for machine in shown.cluster.machines_down:
+            yield from machine_outage(machine)
     elif tenant := shown.caller.tenant:
         yield f"Tenant {tenant.name} has {tenant.deployments} of its {tenant.most_deployments} deployments."
     yield ""

@@ -16,9 +16,9 @@ Cell = Text | str | int | None
 
 _COLOURS = {
     "green": ("live", "in_service", "ready", "up"),
-    "yellow": ("rolling_out", "draining", "reprogramming", "paused"),
-    "blue": ("drained",),
-    "red": ("down", "blocked"),
+    "yellow": ("rolling_out", "draining", "reprogramming", "paused", "degraded"),
+    "blue": ("drained", "off"),
+    "red": ("down", "blocked", "silent"),
 }
 
 

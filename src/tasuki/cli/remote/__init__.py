@@ -8,7 +8,7 @@ from tasuki.cli.remote import (
     deployments,
     entries,
     fabric,
-    hardware,
+    machines,
     programs,
     rollout,
     tenants,
@@ -22,7 +22,7 @@ app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)
 app.add_typer(fabric.app)
 app.add_typer(capacity.app)
-app.add_typer(hardware.app)
+app.add_typer(machines.app, name="machines", rich_help_panel=fabric.PANEL)
 app.add_typer(tenants.app, name="tenant", rich_help_panel=fabric.PANEL)
 
 __all__ = ["app"]

@@ -1,4 +1,4 @@
-"""`fabric show`, `fabric plan`, `fabric apply`, `fabric status` and `machines`."""
+"""`fabric show`, `fabric plan`, `fabric apply` and `fabric status`."""
 
 import sys
 from pathlib import Path
@@ -7,13 +7,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tasuki.cli.exits import ExitCode
-from tasuki.cli.remote.fabric import PANEL
 from tasuki.cli.remote.options import Timeout, remote
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
 
-app = typer.Typer()
 fabric_app = typer.Typer(no_args_is_help=True, help="Make a fabric, and change one while it carries traffic.")
 
 _FabricFile = Annotated[Path, typer.Argument(help="The whole new fabric, as JSON or YAML.", dir_okay=False)]
@@ -109,16 +107,3 @@ def show(session: "Session") -> None:
       tasuki fabric show
     """
     print(session.client.fabric().model_dump_json(indent=1))
-
-
-@app.command(rich_help_panel=PANEL)
-@remote
-def machines(session: "Session") -> None:
-    """List the machines, with their versions and secrets, and how far an upgrade or a rotation has come.
-
-    Example:
-      tasuki machines
-    """
-    from tasuki.cli import display
-
-    session.show(session.client.machines(), display.machines)

@@ -16,6 +16,7 @@ import structlog
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, until_found_damaged
 from tasuki.cluster.etcd.damage import committed_before_damage, database_file, restore_length
+from tasuki.cluster.etcd.reseating import take_seat
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
@@ -181,6 +182,8 @@ class Member:
         while True:
             with suppress(UnavailableError):
                 await self._see_others_catch_up()
+                if await self._takes_a_new_seat() and log_files(self._disk):
+                    self._set_disk_aside()  # It is from an earlier stay on this machine.
                 if self._is_found_damaged or (self._is_failing() and not self._has_started_afresh):
                     self._set_disk_aside()
                 await self._give_the_lead_to_the_sounder()
@@ -195,6 +198,13 @@ class Member:
                 complain_at += _COMPLAIN_EVERY_S
                 log.warning("a store member waits to hear from both others", name=self._name)
             await asyncio.sleep(_RETRY_PAUSE_S)
+
+    async def _takes_a_new_seat(self) -> bool:
+        """Say whether this member has moved here, and has yet to run. etcd then knows of the move."""
+        if not self.blueprint.former_peers:
+            return False
+        with closing(self._connect(self._others[0])) as other:
+            return await take_seat(self._name, self.blueprint, other)
 
     def _set_disk_aside(self) -> None:
         """Start afresh, now that both others are known to hold every write. The old files are kept."""

@@ -89,6 +89,15 @@ class Blueprint:
     also_accepted: Secrets | None = None
     probe_ports: Mapping[str, int] = field(default_factory=dict)
     store_authority: str = ""
+    layouts: tuple[str, ...] = ("1",)
+    """The label of each layout that has led to this one, which is the last: see `membership`."""
+    removed_machines: tuple[str, ...] = ()
+    former_peers: tuple[str, ...] = ()
+    """Where store members have listened for their peers, before they moved."""
+
+    @property
+    def layout(self) -> str:
+        return self.layouts[-1]
 
     @property
     def id(self) -> str:
@@ -141,6 +150,9 @@ class Blueprint:
     def share(self, machine: str) -> dict[str, Process]:
         return {name: process for name, process in self.processes.items() if process.machine == machine}
 
+    def control_on(self, machine: str) -> tuple[str, ...]:
+        return tuple(name for name, process in self.share(machine).items() if not process.role.is_node)
+
     def address(self, name: str, port: str) -> Address:
         process = self.processes[name]
         host = self.vxlan_host if port == "vxlan" else None
@@ -187,6 +199,11 @@ class Blueprint:
             return Address(self.machines[machine].host, self.probe_ports[machine])
         nodes = (name for name, process in self.share(machine).items() if process.role.is_node)
         return next((self.address(name, "link") for name in nodes), None)
+
+    def all_probe_ports(self) -> dict[str, int]:
+        """Return the port of each machine that can run nodes. It must outlast that machine's first node."""
+        probes = {machine: self.process_probe(machine) for machine in self.machines}
+        return {machine: probe.port for machine, probe in probes.items() if probe}
 
     def directory(self, state: StateFolder) -> Directory:
         process_probes = {machine: self.process_probe(machine) for machine in self.machines}

@@ -17,6 +17,9 @@ from tasuki.cluster.layout.blueprint import Blueprint, Secrets
 from tasuki.errors import ConflictError
 
 _UNFINISHED = "An earlier rotation has yet to end. `tasuki machines` shows how far it has come."
+OF_ANOTHER_LAYOUT = (
+    "That file has other machines too. Rotate the latest cluster file, once all machines have it."
+)
 
 
 def successor(blueprint: Blueprint, fresh: Secrets) -> Blueprint:
@@ -34,6 +37,8 @@ def begin(blueprint: Blueprint, rotated: Blueprint) -> Blueprint:
         raise ConflictError(_UNFINISHED)
     if rotated.id != blueprint.id or rotated.secrets_number != blueprint.secrets_number + 1:
         raise ConflictError("That file was not made by `tasuki cluster rotate` from the one in use.")
+    if rotated.layout != blueprint.layout:
+        raise ConflictError(OF_ANOTHER_LAYOUT)
     return replace(blueprint, also_accepted=rotated.secrets())
 
 

@@ -57,6 +57,7 @@ class Life(msgspec.Struct, frozen=True):
     boot: str
     limits: tuple[int, ...] = ()
     secret_labels: tuple[str, ...] = ()
+    layout: str = "1"
 
 
 class Inheritance(msgspec.Struct, frozen=True):

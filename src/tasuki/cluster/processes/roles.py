@@ -69,7 +69,10 @@ def _run_control(state: StateFolder, name: str) -> None:
             target_compiler=partial(Segment, is_on_trial=True),
             deliver_to_networks=blueprint.deliver_to_networks,
             store_members={str(blueprint.address(n, "client")): n for n in blueprint.names(Role.STORE)},
-            machines=tuple(blueprint.machines),
+            machines={machine: blueprint.control_on(machine) for machine in blueprint.machines},
+            machines_for_nodes=tuple(blueprint.all_probe_ports()),
+            removed_machines=blueprint.removed_machines,
+            layout=blueprint.layout,
             certificate_files=tuple(
                 file for file in state.tls_folder.glob("*.pem") if "key" not in file.name
             ),

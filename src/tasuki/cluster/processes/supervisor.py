@@ -70,6 +70,7 @@ class Supervisor:
         self._stopped: set[str] = set()
         self._members_that_died: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._adopting = asyncio.Lock()
         self._api_ports: dict[str, socket.socket] = {}
         self._announced = False
 
@@ -114,7 +115,7 @@ class Supervisor:
     async def restart(self, name: str) -> None:
         """Replace a process that is running. An endpoint cannot be drained, and first says goodbye."""
         async with self._turns[name]:
-            if (child := self._latest[name]).running:
+            if (child := self._latest.get(name)) and child.running:
                 self._stopped.add(name)
                 if self._share[name].role is Role.ENDPOINT:
                     child.signal(LEAVE_SIGNAL)
@@ -125,17 +126,23 @@ class Supervisor:
                 await self._launch(name, _FIRST_RESTART_DELAY_S)
                 self._stopped.discard(name)
 
-    async def adopt(self, change: Callable[[Blueprint], Blueprint]) -> list[str]:
-        """Give the blueprint other nodes or other secrets, and return the nodes that it has started."""
-        share = change(self.blueprint).share(self._machine)
-        for name in [name for name in self._latest if share.get(name) != self._share[name]]:
-            await self.stop(name)
-            del self._latest[name]
-        if (blueprint := change(self.blueprint)) != self.blueprint:
-            blueprint.install(self._state, self._machine)
-            self._take_on(blueprint)
-            self._write_info()
-        return await self.start_all()
+    async def adopt(
+        self,
+        change: Callable[[Blueprint], Blueprint],
+        before_starting: Callable[[Blueprint], None] = lambda _: None,
+    ) -> list[str]:
+        """Give the blueprint other nodes, machines or secrets, and return what it has started."""
+        async with self._adopting:
+            share = change(self.blueprint).share(self._machine)
+            for name in [name for name in self._latest if share.get(name) != self._share[name]]:
+                await self.stop(name)
+                del self._latest[name]
+            if (blueprint := change(self.blueprint)) != self.blueprint:
+                blueprint.install(self._state, self._machine)
+                self._take_on(blueprint)
+                before_starting(blueprint)
+                self._write_info()
+            return await self.start_all()
 
     # Upgrades
 
@@ -144,12 +151,16 @@ class Supervisor:
         return any(server.inherited and server.running for server in self._fork_servers)
 
     def outdated(self) -> dict[str, str]:
-        """Return the boot of each process that has an earlier version, model or certificate."""
+        """Return the boot of each process that has an earlier version, model, layout or certificate."""
         boots = {}
         for name, child in self._latest.items():
             is_inherited = self._fork_servers[-1].running.get(name) is not child
             has_old_model = self._lives[name].limits != self._limits.get(name, ())
-            if child.running and (is_inherited or has_old_model or self._has_old_certificates(name)):
+            knows_its_peers = self._share[name].role in (Role.STORE, Role.ORCHESTRATOR)
+            has_old_layout = knows_its_peers and self._lives[name].layout != self.blueprint.layout
+            if child.running and (
+                is_inherited or has_old_model or has_old_layout or self._has_old_certificates(name)
+            ):
                 boots[name] = self._lives[name].boot
         return boots
 
@@ -235,7 +246,9 @@ class Supervisor:
         self._write_info()
 
     async def _launch(self, name: str, restart_delay_s: float) -> None:
-        life = Life(secrets.token_hex(8), self._limits.get(name, ()), self.blueprint.labels())
+        life = Life(
+            secrets.token_hex(8), self._limits.get(name, ()), self.blueprint.labels(), self.blueprint.layout
+        )
         self._keep_api_port(name)
         member = self._members.get(name)
         if member:

@@ -23,6 +23,8 @@ _METHODS = ("GET", "PUT", "POST", "PATCH", "DELETE")
 _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "version": ("The latest acknowledged version.", lambda d: d.version),
     "live_version": ("The oldest version that a new packet can get.", lambda d: d.live_version or 0),
+    "reachable_version": ("The oldest version at the ports in reach.", lambda d: d.reachable_version or 0),
+    "unreachable_ports": ("Ports whose racks are cut off.", lambda d: len(d.unreachable_ports)),
     "acknowledged_timestamp_seconds": (
         "When the latest version was acknowledged.",
         lambda d: d.acknowledged_s,
@@ -176,10 +178,7 @@ def of_fabric(
     yield GaugeMetricFamily("tasuki_epoch", "Rises with each new leader.", cluster.epoch)
     yield GaugeMetricFamily("tasuki_frozen", "Whether the store is behind the nodes.", bool(cluster.frozen))
     yield GaugeMetricFamily("tasuki_endpoints_down", "Endpoints out of reach.", len(cluster.endpoints_down))
-    down = GaugeMetricFamily("tasuki_part_down", "Each part that does not answer.", labels=("role", "name"))
-    for failure in cluster.failures:
-        down.add_metric((failure.role, failure.name), 1)
-    yield down
+    yield from _of_failures(cluster)
     alive = [(controller.name, controller.alive) for controller in cluster.controllers]
     yield _gauges("tasuki_controller_up", "Whether a controller follows the leader.", "controller", alive)
     yield _gauges("tasuki_switches", "Switches, by state.", "state", cluster.switches.items())
@@ -201,6 +200,23 @@ def of_fabric(
     yield _gauges(
         "tasuki_maintenance_blocked_switches", "Switches that cannot be drained.", "maintenance", blocked
     )
+
+
+def _of_failures(cluster: api.Cluster) -> Iterator[Metric]:
+    """A part has the label `machine` only if all of that machine is down. One alert stands for those."""
+    parts = GaugeMetricFamily(
+        "tasuki_part_down", "Each part that does not answer.", labels=("role", "name", "machine")
+    )
+    lost_with = {name: [each.name] for each in cluster.machines_down for name in (*each.nodes, *each.control)}
+    for failure in cluster.failures:
+        parts.add_metric((failure.role, failure.name, *lost_with.get(failure.name, ())), 1)
+    yield parts
+    machines = GaugeMetricFamily(
+        "tasuki_machine_down", "Each machine that is silent or off.", labels=("machine", "state")
+    )
+    for machine in cluster.machines_down:
+        machines.add_metric((machine.name, machine.state), 1)
+    yield machines
 
 
 def of_links(loads: Sequence[api.LinkLoad]) -> Iterator[Metric]:

@@ -25,7 +25,7 @@ from tasuki.control.views.fabric import (
     switch_state,
     switches,
 )
-from tasuki.control.views.hardware import fabric_change, fabric_plan, machine, machine_orders
+from tasuki.control.views.hardware import fabric_change, fabric_plan, machine, machine_orders, move
 from tasuki.control.views.plans import maintenance_plan, plan
 from tasuki.control.views.rollouts import rollouts
 
@@ -46,6 +46,7 @@ __all__ = [
     "machine_orders",
     "maintenance",
     "maintenance_plan",
+    "move",
     "plan",
     "reasons",
     "rollouts",

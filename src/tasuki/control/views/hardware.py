@@ -1,13 +1,14 @@
 """Changes of the fabric, and machines."""
 
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, dump_fabric
 from tasuki.fabric.changes import Ends, difference
-from tasuki.rollout import Situation
-from tasuki.rollout.hardware import changes, machines
+from tasuki.rollout import AdminState, Situation
+from tasuki.rollout.hardware import changes, machines, moves, outages
 from tasuki.rollout.hardware.trial import Verdict
 
 _STOPPING_S = 5.0
@@ -64,10 +65,37 @@ def fabric_change(situation: Situation) -> api.FabricChange:
     )
 
 
-def machine(situation: Situation, name: str) -> api.Machine:
-    shown = situation.state.machines[name]
+def move(situation: Situation) -> api.Move:
+    topology, wait = situation.state.topology, moves.waiting_for(situation)
+    if not (topology and topology.move and wait):
+        return api.Move(targets={})
+    return api.Move(targets=dict(topology.move.targets), waiting_for=wait.what, blocked=reasons(wait.reasons))
+
+
+@dataclass(frozen=True, slots=True)
+class Presence:
+    """What a leader hears of a machine. `silent_s` is of its supervisor, `is_silent` of all of it."""
+
+    control: tuple[str, ...]
+    silent_s: float | None
+    is_silent: bool
+
+
+def machine(situation: Situation, name: str, presence: Presence) -> api.Machine:
+    shown, nodes = situation.state.machines[name], outages.nodes_on(situation, name)
+    down = [node for node in nodes if node in situation.observed.down]
+    has_failures = presence.silent_s or any(situation.admin_state(n) is not AdminState.DRAINED for n in down)
+    off_in_s = outages.seconds_until_off(situation, name)
+    is_silent = presence.is_silent or off_in_s is not None
     return api.Machine(
         name=name,
+        state="off" if off_in_s == 0 else "silent" if is_silent else "degraded" if has_failures else "up",
+        silent_s=presence.silent_s and round(presence.silent_s, 1),
+        off_in_s=off_in_s,
+        nodes=tuple(nodes),
+        control=presence.control,
+        nodes_down=len(down),
+        layout=shown.layout,
         version=shown.software.version,
         outdated=tuple(sorted(shown.outdated)),
         is_upgrading=shown.is_upgrading,
@@ -80,7 +108,7 @@ def machine(situation: Situation, name: str) -> api.Machine:
 def machine_orders(situation: Situation, name: str, edition: int) -> api.MachineOrders:
     state, topology = situation.state, situation.state.topology
     news = topology if topology and topology.edition != edition else None
-    is_changing = topology is not None and topology.change is not None
+    is_changing = topology is not None and bool(topology.change or topology.move)
     return api.MachineOrders(
         edition=topology.edition if topology else 0,
         fabric=dump_fabric(news.installed()).decode() if news else None,

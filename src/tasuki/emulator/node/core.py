@@ -193,10 +193,10 @@ class Node:
 
     def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
         """Takes on its part of a fabric that has changed, while traffic flows."""
-        self._directory.learn(added)
+        moved = self._directory.learn(added)
         with self.exclusive():
             self._machine.recable(cabling)
-            self._links.recable(cabling)
+            self._links.recable(cabling, moved)
 
     def install(self, routes: NodeRoutes) -> None:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""

@@ -69,7 +69,7 @@ class Links:
         self._loop = asyncio.get_running_loop()
         self._process_states = ProcessStates(directory)
         self._directory = directory
-        self.recable(cabling)
+        self.recable(cabling, set())
         self._dials: dict[str, asyncio.Task[None]] = {}
         # The neighbours whose kernel has not answered the present dial.
         self._unconnected: set[str] = set()
@@ -81,13 +81,15 @@ class Links:
         sockets = listen(directory.nodes[name].link)
         self._listener = Listener(sockets, self._answer, most_strangers=MOST_STRANGERS)
 
-    def recable(self, cabling: Cabling) -> None:
+    def recable(self, cabling: Cabling, moved: set[str]) -> None:
         """Takes on new links and speeds. A link that has gone is empty by now, and takes no new session."""
         self._handshake = Handshake(self._name, cabling.mbps, self._directory)
         for neighbour, mbps in cabling.mbps.items():
             capacity = capacity_of(mbps, self._catch_up_s)
             if link := self.by_neighbour.get(neighbour):
                 link.resize(capacity)
+                if link.session and neighbour in moved:
+                    self._fail(link, "the neighbour has moved to another machine")
             else:
                 link = Link(neighbour, self._machine, self._datapath, capacity)
                 self.by_neighbour[neighbour] = self._by_number[link.number] = link

@@ -49,7 +49,7 @@ def topology_of(situation: Situation) -> Topology:
     return situation.state.topology or Topology(pack(situation.fabric))
 
 
-def _update(situation: Situation, *, revise: bool = False, **changes: Any) -> None:
+def update(situation: Situation, *, revise: bool = False, **changes: Any) -> None:
     """Store a topology that the supervisors must hear of. To `revise` it is to end the leader's term."""
     topology, serial = topology_of(situation), situation.state.next_serial()
     revision = serial if revise else topology.revision
@@ -89,6 +89,10 @@ def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Hom
         raise ConflictError(
             "Another change is under way. Wait for it, or apply the present fabric to undo it."
         )
+    if topology.move:
+        raise ConflictError(
+            "Nodes are moving between machines. Wait for that, or run `tasuki machines cancel`."
+        )
     if given.state.stop:
         raise ConflictError("The cluster is stopped. Start it before you change its fabric.")
     kept = present.neighbours.keys() & wanted.neighbours.keys()
@@ -102,7 +106,7 @@ def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Hom
 
     change = FabricChange(pack(wanted), Step.STARTING, author, summary(topology.wanted, wanted))
     if topology.change is None:
-        _update(situation, change=change)
+        update(situation, change=change)
         _house_added_nodes(situation, homes)
         message = f"The fabric is to change: {change.summary}."
     else:
@@ -129,7 +133,7 @@ def _house_added_nodes(situation: Situation, present: Mapping[str, Home]) -> Non
     for name, machine in share_out(topology.wanted, placed, sorted(set(placed.values()))).items():
         device_id += 1
         homes[name] = Home(machine, device_id)
-    _update(situation, homes=homes, last_device_id=device_id)
+    update(situation, homes=homes, last_device_id=device_id)
 
 
 def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange, back: FabricChange) -> None:
@@ -139,11 +143,11 @@ def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange
         if not under_way.has_remodelled:
             reached = with_old_models(unpack(topology.present), reached)
         back = replace(back, step=Step.MOVING, has_remodelled=under_way.has_remodelled)
-        _update(situation, revise=True, present=pack(reached), change=back)
+        update(situation, revise=True, present=pack(reached), change=back)
         _drain_retired_switches(situation)
     else:
         added = topology.difference.added_nodes
-        _update(
+        update(
             situation, change=None, homes={n: home for n, home in topology.homes.items() if n not in added}
         )
 
@@ -187,7 +191,7 @@ def advance(situation: Situation) -> None:
     if topology.change.step is Step.STARTING:
         start_moving(situation, topology.change)
     elif topology.change.step is Step.MOVING and topology.difference.remodelled:
-        _update(situation, change=replace(topology.change, step=Step.RESTARTING, has_remodelled=True))
+        update(situation, change=replace(topology.change, step=Step.RESTARTING, has_remodelled=True))
     else:
         _finish(situation, topology, topology.change)
 
@@ -197,7 +201,7 @@ def follow_drained_links(situation: Situation) -> None:
     state = situation.state
     asked = links_asked_for(state)
     if asked != (state.topology.drained_links if state.topology else frozenset()):
-        _update(situation, revise=True, drained_links=asked)
+        update(situation, revise=True, drained_links=asked)
 
 
 def links_asked_for(state: State) -> frozenset[Ends]:
@@ -223,7 +227,7 @@ def foreseen(given: Situation) -> Situation:
 
 
 def start_moving(situation: Situation, change: FabricChange) -> None:
-    _update(situation, revise=True, change=replace(change, step=Step.MOVING))
+    update(situation, revise=True, change=replace(change, step=Step.MOVING))
     _drain_retired_switches(situation)
 
 
@@ -234,12 +238,8 @@ def _drain_retired_switches(situation: Situation) -> None:
     )
     request = state.maintenance.get(RETIREMENT)
     if retired != (request.switches if request else ()):
-        before = replace(state, maintenance=dict(state.maintenance))
-        if retired:
-            state.maintenance[RETIREMENT] = Maintenance(retired, False, situation.now_s)
-        else:
-            del state.maintenance[RETIREMENT]
-        intent.follow_maintenance(before, situation)
+        wanted = Maintenance(retired, False, situation.now_s) if retired else None
+        intent.set_maintenance(situation, RETIREMENT, wanted)
 
 
 def waiting_for(situation: Situation) -> Wait | None:
@@ -379,7 +379,7 @@ def _finish(situation: Situation, topology: Topology, change: FabricChange) -> N
     for name, tenant in state.tenants.items():
         if tenant.endpoints and not retired.isdisjoint(tenant.endpoints):
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints - retired)
-    _update(
+    update(
         situation,
         revise=True,
         present=change.wanted,

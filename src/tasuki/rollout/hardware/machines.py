@@ -7,10 +7,10 @@ cannot be drained. A change of the fabric may hold its nodes back, but never its
 An order names a boot, so it does no harm if it is late or repeated.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 
-from tasuki.rollout.hardware import restarts
+from tasuki.rollout.hardware import outages, restarts
 from tasuki.rollout.hardware.records import Home, Machine
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.situation import Situation
@@ -29,10 +29,15 @@ class Report:
     is_upgrading: bool = False
     addresses: Mapping[int, Mapping[str, str]] = field(default_factory=dict)
     secrets: tuple[str, ...] = ()
+    layout: str = "1"
+    removed: Collection[str] = ()
+    """The machines that the leader's own cluster file has removed."""
 
 
 def is_news(state: State, name: str, report: Report) -> bool:
     known = state.machines.get(name)
+    if outages.is_said_off(state, name) or not state.machines.keys().isdisjoint(report.removed):
+        return True
     return known is None or _as_reported(known, report) != known or _homes(state, report) != _homes(state)
 
 
@@ -44,6 +49,7 @@ def _as_reported(known: Machine, report: Report) -> Machine:
         edition=report.edition,
         outdated=report.outdated,
         secrets=report.secrets,
+        layout=report.layout,
         is_upgrading=known.is_upgrading or report.is_upgrading,
     )
 
@@ -68,6 +74,11 @@ def hear(given: Situation, name: str, report: Report) -> State:
         situation.record("upgrade_requested", f"Machine {name} is to go {versions}.", author=OPERATOR)
     if known.secrets and report.secrets and report.secrets[0] != known.secrets[0]:
         situation.record("rotated", f"Machine {name} shows the secrets {report.secrets[0]}.", author=OPERATOR)
+    outages.end(situation, name, "is back, and its switches return to service")
+    for gone in sorted(state.machines.keys() & set(report.removed)):
+        del state.machines[gone]
+        outages.end(situation, gone, "is no longer waited for")
+        situation.record("machine_removed", f"Machine {gone} has left the cluster.", author=OPERATOR)
     if state.topology and (homes := _homes(state, report)) != state.topology.homes:
         state.set_topology(replace(state.topology, homes=homes, edition=state.next_serial()))
     return state
@@ -119,6 +130,9 @@ def advance(situation: Situation) -> None:
         _give_turn(situation)
         return
     machine = state.machines[name]
+    if outages.is_off(situation, name):
+        state.machines[name] = replace(machine, has_turn=False)
+        return
     if not restarts.may_restart(state, machine):
         if not _outdated_control(situation, machine):
             state.machines[name] = replace(machine, has_turn=False)
@@ -138,7 +152,7 @@ def _give_turn(situation: Situation) -> None:
     state = situation.state
     for name, machine in sorted(state.machines.items()):
         may_begin = restarts.may_restart(state, machine) or _outdated_control(situation, machine)
-        if (machine.outdated or machine.is_upgrading) and may_begin:
+        if (machine.outdated or machine.is_upgrading) and may_begin and not outages.is_off(situation, name):
             state.machines[name] = replace(machine, has_turn=True)
             situation.record(
                 "restarting", f"Machine {name} begins to restart {len(machine.outdated)} processes."

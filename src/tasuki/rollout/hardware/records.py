@@ -14,6 +14,8 @@ RETIREMENT = "fabric apply"
 """The name of the maintenance that drains the switches which a change retires."""
 RESTART = "switch restart"
 """The name of the maintenance for a switch that must restart, and is hard to drain."""
+MOVE = "machines move"
+"""The name of the maintenance for the switches that are to run on another machine."""
 
 
 class Step(enum.Enum):
@@ -37,11 +39,22 @@ class FabricChange:
 
 @dataclass(frozen=True, slots=True)
 class Home:
-    """Where a node runs that a change has added. Its machine chooses its `addresses`, and reports them."""
+    """Where a node runs that was added or moved. Its machine chooses its `addresses`, and reports them."""
 
     machine: str
     device_id: int
     addresses: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class NodeMove:
+    """`targets` has the machine of each node that has yet to answer there. See `moves.py`."""
+
+    targets: Mapping[str, str]
+    allow_drops: bool
+    author: str
+    wave: Mapping[str, Home | None] = field(default_factory=dict)
+    """The nodes that have just been given new homes, each with any that it had before."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +73,7 @@ class Topology:
     homes: Mapping[str, Home] = field(default_factory=dict)
     last_device_id: int = 0
     ended_s: float = 0.0
+    move: NodeMove | None = None
 
     @property
     def wanted(self) -> Fabric:
@@ -112,6 +126,8 @@ class Machine:
     secrets: tuple[str, ...] = ()
     has_borrowed_turn: bool = False
     """It restarts its control plane, while the machine that has the turn waits for its switches."""
+    layout: str = "1"
+    """Names the machines that its cluster file has, and where the control plane runs."""
 
 
 def pack(fabric: Fabric) -> bytes:

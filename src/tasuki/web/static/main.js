@@ -123,14 +123,24 @@ function tabLink({ name, title }, index, current, { deployment }) {
   return h("a", { ...attributes, "aria-keyshortcuts": index + 1, title: `Key: ${index + 1}` }, title);
 }
 
-function troubles({ frozen, stopped, failures }) {
+function troubles({ frozen, stopped, failures: all, machines_down: machines }) {
+  const lostWithAMachine = new Set(machines.flatMap(({ nodes, control }) => [...nodes, ...control]));
+  const failures = all.filter(({ name }) => !lostWithAMachine.has(name));
   const down = failures.slice(0, MOST_NAMED).map(({ name }) => name);
   const more = failures.length > MOST_NAMED ? ` and ${failures.length - MOST_NAMED} more` : "";
   return [
     frozen && `Nothing may change. ${frozen}`,
     stopped && "The operator has stopped the cluster, so it carries no traffic.",
+    ...machines.map(outage),
     down.length > 0 && `Not answering: ${down.join(", ")}${more}.`,
   ].filter(Boolean);
+}
+
+function outage({ name, state, nodes, control, off_in_s: offInS }) {
+  const parts = [`${nodes.length} nodes`, ...control].join(", ");
+  if (state === "off") return `Machine ${name} is off (${parts}). Start it, or run: tasuki machines drain ${name}`;
+  if (offInS) return `Machine ${name} is said to be off, which counts in ${Math.ceil(offInS)} s.`;
+  return `Machine ${name} is silent (${parts}). If it is off, run: tasuki machines off ${name}`;
 }
 
 /** Asked for the page itself, a follower redirects to the leader, and the browser keeps the fragment. */

@@ -17,6 +17,7 @@ from tasuki.control.http.access import Context, GuardedRoute, OperatorRoute, Req
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.routes.deployments import list_deployments
 from tasuki.control.http.routes.fabric import list_switches
+from tasuki.control.http.routes.machines import list_machines
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.rollout import KEPT_EVENTS, reconciler, repeats, stopping, tenancy
@@ -47,6 +48,7 @@ async def get_cluster(context: Context) -> api.Cluster:
         switches={state: states[state] for state in get_args(api.SwitchState)},
         endpoints_down=tuple(name for name in fabric.endpoints if not situation.up(name)),
         failures=tuple(context.server.health.failures.values()) if context.server.health else (),
+        machines_down=tuple(m for m in await list_machines(context) if m.state in ("silent", "off")),
         fabric_change=change if change.state != "done" else None,
         upgrading=tuple(name for name, machine in situation.state.machines.items() if machine.is_upgrading),
     )

@@ -1,26 +1,19 @@
 """Changing the fabric, and the machines that run it."""
 
 import asyncio
-import time
-from dataclasses import replace
 from functools import partial
 
 from fastapi import APIRouter, Request
 
 from tasuki import api
-from tasuki.addresses import host_and_port
 from tasuki.control import views
 from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES, Context, OperatorRoute, RequestContext
 from tasuki.control.http.openapi import FABRIC_BODY
-from tasuki.errors import InputError, NotFoundError
+from tasuki.errors import InputError
 from tasuki.fabric import load_fabric
-from tasuki.rollout import Situation, State, reconciler, repeats
-from tasuki.rollout.hardware import changes, machines
+from tasuki.rollout import reconciler, repeats
+from tasuki.rollout.hardware import changes
 from tasuki.rollout.hardware.records import Home, unpack
-from tasuki.software import THIS_SOFTWARE, Software
-
-_ALIVE_FOR_S = 10.0
-"""A machine that has not reported for this long has no say in which versions may join."""
 
 
 class _FabricRoute(OperatorRoute):
@@ -68,47 +61,3 @@ async def _refit(context: RequestContext, body: bytes, *, is_dry_run: bool) -> a
     verdict = await context.leader.ask(reconciler.Refit(partial(repeats.once, keyed, decide), is_dry_run))
     old = unpack(topology.present) if wanted == topology.wanted else topology.wanted
     return await asyncio.to_thread(views.fabric_plan, old, wanted, verdict)
-
-
-@router.get("/machines")
-async def list_machines(context: Context) -> list[api.Machine]:
-    """Which version of Tasuki each machine runs, and how far its restarts have come."""
-    return [views.machine(context.situation, name) for name in sorted(context.state.machines)]
-
-
-@router.post("/machines/{name}/plan", status_code=204)
-async def plan_software(name: str, software: api.Software, context: Context) -> None:
-    """Whether this version could run on this machine. If not, the answer is 412 and says why."""
-    peers = {"the leader": THIS_SOFTWARE}
-    for other, machine in context.state.machines.items():
-        if other != name and time.monotonic() < context.server.machines_heard_s.get(other, 0) + _ALIVE_FOR_S:
-            peers[f"machine {other}"] = machine.software
-    Software(**dict(software)).require_fit(peers, store_schema=THIS_SOFTWARE.store_schema)
-
-
-@router.put("/machines/{name}")
-async def report_machine(name: str, said: api.MachineReport, context: Context) -> api.MachineOrders:
-    """For supervisors, which report every second and are given their orders in return."""
-    if name not in context.server.settings.machines:
-        raise NotFoundError(f"The cluster has no machine named {name}.")
-    chosen = {home.device_id: home.addresses for home in said.homes}
-    for addresses in chosen.values():
-        if addresses.keys() - {"vxlan"} != {"p4runtime", "link", "process_probe"}:
-            raise InputError(
-                "A node has the addresses p4runtime, link and process_probe, and a rack vxlan too."
-            )
-        for address in addresses.values():
-            host_and_port(address)
-    context.server.machines_heard_s[name] = time.monotonic()
-    software = Software(**dict(said.software))
-    report = machines.Report(
-        software, said.edition, said.outdated, said.is_upgrading, chosen, tuple(said.secrets)
-    )
-
-    def hear(now: Situation) -> State:
-        return machines.hear(now, name, report)
-
-    situation = context.situation
-    if machines.is_news(situation.state, name, report):
-        situation = replace(situation, state=await context.leader.change(hear))
-    return await asyncio.to_thread(views.machine_orders, situation, name, said.edition)

@@ -184,10 +184,7 @@ export function overviewPanel({ status, events }, { cluster, deployments }) {
   return [
     facts(
       ["In service", [number(serving), h("small", ` / ${number(total)}`)]],
-      [
-        "Live",
-        [deployments.filter(({ state }) => state === "live").length, h("small", ` / ${deployments.length}`)],
-      ],
+      ["Live", [deployments.length - unsettled.length, h("small", ` / ${deployments.length}`)]],
       ["Most bytes", [widest, h("small", ` / ${cluster.budget_bytes}`)]],
     ),
     names("Down", down),
@@ -197,7 +194,7 @@ export function overviewPanel({ status, events }, { cluster, deployments }) {
         "Broken links",
         chips(status.broken_links.map(({ a, b }) => h("span.chip.bad", `${a} – ${b}`))),
       ),
-    unsettled.length > 0 && section("Under way", unsettled.map(unsettledLines)),
+    unsettled.length > 0 && section("Not fully live", unsettled.map(unsettledLines)),
     section("Latest events", eventList(events)),
   ];
 }

@@ -1,0 +1,67 @@
+"""The operator's word that a whole machine is off.
+
+It is a maintenance of the machine's switches that allows drops, so `giving_up.py` says what follows from it.
+It ends by itself when the machine's supervisor reports again.
+"""
+
+from collections.abc import Collection
+from dataclasses import replace
+
+from tasuki.errors import ConflictError
+from tasuki.rollout import giving_up, intent
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import State
+
+
+def maintenance_of(machine: str) -> str:
+    return f"machine {machine} is off"
+
+
+def nodes_on(situation: Situation, machine: str) -> list[str]:
+    running_on = situation.fabric.machines
+    return [node for node in situation.fabric.neighbours if running_on.get(node) == machine]
+
+
+def say_off(given: Situation, machine: str, author: str) -> State:
+    """Store the word. It is refused while any of the machine's nodes answers."""
+    nodes = nodes_on(given, machine)
+    if answering := [node for node in nodes if node not in given.observed.down]:
+        raise ConflictError(f"Machine {machine} is not off: {answering[0]} answers.")
+    switches = tuple(node for node in nodes if node in given.fabric.switches)
+    return intent.request_maintenance(given, maintenance_of(machine), switches, author, allow_drops=True)
+
+
+def is_said_off(state: State, machine: str) -> bool:
+    return maintenance_of(machine) in state.maintenance
+
+
+def seconds_until_off(situation: Situation, machine: str) -> float | None:
+    """Say when the word will count: 0 once it does, and None if it is not given or a node has answered."""
+    request = situation.state.maintenance.get(maintenance_of(machine))
+    if request is None or request.said_off != request.switches:
+        return None
+    nodes = nodes_on(situation, machine)
+    if not situation.observed.down.keys() >= set(nodes):
+        return None
+    until_stored_s = 0.0 if request.given_up == request.said_off else situation.policy.tick_s
+    return max(until_stored_s, giving_up.seconds_to_go(situation, nodes)) if nodes else 0.0
+
+
+def is_off(situation: Situation, machine: str) -> bool:
+    return seconds_until_off(situation, machine) == 0
+
+
+def end(situation: Situation, machine: str, why: str) -> None:
+    """Put a machine's switches back in service, if it was said to be off."""
+    if is_said_off(situation.state, machine):
+        intent.set_maintenance(situation, maintenance_of(machine), None)
+        situation.record("maintenance_ended", f"Machine {machine} {why}.")
+
+
+def forget_switches(situation: Situation, moved: Collection[str]) -> None:
+    """Take switches that now run on another machine out of the word for their old one."""
+    for name in map(maintenance_of, situation.state.machines) if moved else ():
+        request = situation.state.maintenance.get(name)
+        if request and not set(request.switches).isdisjoint(moved):
+            staying = tuple(switch for switch in request.switches if switch not in moved)
+            intent.set_maintenance(situation, name, replace(request, switches=staying))
