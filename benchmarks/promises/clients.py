@@ -150,7 +150,7 @@ def write_entries(api: Api, recorder: Recorder, depth: int, stop: threading.Even
         recorder.note(
             "entry_write", name=WRITTEN, status=answer.status, answer=answer.document, **answer.times
         )
-        if answer.status != 200:
+        if answer.status not in (200, 202):
             return
         value += 1
         if value % 10 == 0:

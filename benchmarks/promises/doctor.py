@@ -195,6 +195,17 @@ def _stall_a_rollout(record: Record) -> None:
         reading["rows"].get("probe.pulse", {})["live_version"] = 1
 
 
+def _call_versions_reachable_early(record: Record) -> None:
+    for reading in record.notes["statuses"]:
+        for row in reading["rows"].values():
+            row.update(reachable_version=row.get("version"), unreachable_ports=[])
+
+
+def _name_every_port(record: Record) -> None:
+    record.notes["fault"] = []
+    _pulse(record)["unreachable_ports"] = list(range(512))
+
+
 def _count_ahead(record: Record) -> None:
     record.notes["statuses"][-2]["rows"]["probe.pulse"]["drops"] = {"no_path": 10**9}
 
@@ -883,6 +894,8 @@ LIES: dict[str, Lie] = {
     "limits_hold": lambda r: _first(r, "switches")["least_room"].update(sram_blocks=[-1, "a switch"]),
     "tenants_are_apart": lambda r: _first(r, "trespass", method="DELETE").update(status=204),
     "one_version_each": _mangle,
+    "reachable_means_live": _call_versions_reachable_early,
+    "edits_reach_what_they_can": _name_every_port,
     "live_means_live": _serve_first_version,
     "none_made_up": lambda r: replace(r, received=np.append(r.received, r.received[:1])),
     "budget_holds": lambda r: _first(r, "capture")["lengths"].append([0, 0, 1500]),

@@ -35,12 +35,15 @@ PHASES = {
     "overload": ("control",),
     "control-cuts": ("control-cuts", "drains"),
     "cuts": ("cuts",),
+    "given-up": ("given-up",),
+    "lost": ("lost",),
 }
 DEFAULT_PHASES = ["control", "switches", "together", "leaderless", "returning", "refits", "operations"]
 DEFAULT_PHASES += ["stops", "power", "lasting", "overload"]
-MACHINES_PHASES = ["control-cuts", "cuts"]
+MACHINES_PHASES = ["control-cuts", "cuts", "given-up", "lost"]
 LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything waits for a silent node.
 DRAIN_WITHIN_S = 60
+SAID_OFF_AFTER_S, GIVEN_UP_AFTER_S, AWAY_S = 15, 60, 100
 MOST_AT_ONCE = 80
 
 
@@ -61,7 +64,7 @@ class Saboteur:
             if stop.wait(self.rng.uniform(1, 4)):
                 return
             fault()
-            if lane in ("mass", "operations", "lasting"):
+            if lane in ("mass", "operations", "lasting", "given-up", "lost"):
                 return
 
     def _lanes(self) -> dict[str, list[Callable[[], None]]]:
@@ -101,6 +104,8 @@ class Saboteur:
             "stops": [self._stop, self._halt, self._stop_with_a_rack_out],
             "power": [self._lose_power],
             "lasting": [self._lasting],
+            "given-up": [lambda: self._give_up_a_machine(is_lost=False)],
+            "lost": [lambda: self._give_up_a_machine(is_lost=True)],
             "control-cuts": [
                 lambda: self._cut_leader(CONTROL_MACHINES + NODE_MACHINES, resets=False),
                 lambda: self._cut_leader(CONTROL_MACHINES + NODE_MACHINES, resets=True),
@@ -278,6 +283,39 @@ class Saboteur:
             "nodes": self.processes.nodes_on(machine),
         }
         self.recorder.note("fault", cut=cut, at=at, struck=struck, until=time.time(), **fault)
+
+    def _give_up_a_machine(self, *, is_lost: bool) -> None:
+        """The operator says that a silent machine is off.
+
+        One that `is_lost` is, for good, and an empty machine takes its address. Any other has run on all the
+        while, and its cut heals.
+        """
+        machine, everyone = self.rng.choice(NODE_MACHINES), CONTROL_MACHINES + NODE_MACHINES
+        nodes, at = self.processes.nodes_on(machine), time.time()
+        self.processes.cut(machine, everyone, resets=False)
+        if is_lost:
+            self.processes.destroy(machine)
+        struck = time.time()
+        time.sleep(SAID_OFF_AFTER_S)
+        word = self.api.call("PUT", f"/v1/machines/{machine}/off")
+        time.sleep(max(0, at + AWAY_S - time.time()))
+        self.processes.heal()
+        if is_lost:
+            self.processes.replace(machine)
+        self.recorder.note(
+            "fault",
+            role="machine",
+            how="kill" if is_lost else "pause",
+            names=nodes,
+            cut={"machine": machine, "from": everyone, "resets": False, "nodes": nodes},
+            given_up=at + GIVEN_UP_AFTER_S,
+            at=at,
+            struck=struck,
+            until=time.time(),
+        )
+        if word.status != 202:
+            raise RuntimeError(f"the word that {machine} is off got {word.status}: {word.document}")
+        time.sleep(20)
 
     def _uplinks(self, endpoint: str) -> list[str]:
         return self.api.get(f"/v1/endpoints/{endpoint}")["switches"]

@@ -136,7 +136,7 @@ class Ledger:
     def _send_keyed(self, action: str, method: str, path: str, body: Note | None, **said: object) -> None:
         key = f"{LEDGER}-{self._rng.getrandbits(64):x}"
         answer = self._api.call(method, self._path + path, body, key=key)
-        if answer.status in (200, 201):
+        if answer.status in (200, 201, 202):
             self._keyed.append((method, path, body, key))
             if action == "edit":
                 self._submitted[answer.document["version"]] = body
@@ -159,6 +159,7 @@ class Ledger:
             answer={} if action in ("plan", "look") else answer.document,
             read={"version": entries["version"], "revision": entries["revision"], "rows": self._rows},
             live_version=live,
+            ends=self._racks[:2],
             tenant_mtu_bytes=mtu_bytes,
             status_read=status.times,
             packets=self._send_packets(mtu_bytes) if live else [],

@@ -4,13 +4,15 @@ The check must itself run in a network of its own, as under `unshare --map-root-
 bridge and the tenants' hosts, whose packets and requests are never cut. It needs `ip`, `nft` and `nsenter`.
 """
 
+import signal
 import socket
 import subprocess
+import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
-from .cluster import Processes, command
+from .cluster import PATIENCE_S, Processes, command
 
 NETWORK, HOSTS = "10.77.0.0/24", "10.77.0.254"
 CONTROL_MACHINES, NODE_MACHINES = ("c0", "c1", "c2"), ("a", "b", "c")
@@ -86,6 +88,25 @@ class Machines(Processes):
     def heal(self) -> None:
         for machine in self._addresses:
             self._nft(machine, "flush chain ip cuts arriving")
+
+    def destroy(self, machine: str) -> None:
+        """Kill all that a machine runs, and empty its disk."""
+        supervisor, names = self._supervisors[list(self._addresses).index(machine)], self.nodes_on(machine)
+        supervisor.kill()
+        self.signal(names, signal.SIGKILL)
+        supervisor.wait()
+        folder = self.state.with_name(machine)
+        folder.rename(folder.with_name(f"{machine}-until-{time.time():.0f}"))
+
+    def replace(self, machine: str) -> None:
+        """Start an empty machine at the address of one that was destroyed."""
+        index, deadline = list(self._addresses).index(machine), time.time() + PATIENCE_S
+        with (self.state.parent / "up.log").open("a") as log:
+            self._supervisors[index] = subprocess.Popen(self._up_commands()[index], stdout=log, stderr=log)
+        while not self.nodes_on(machine):
+            if time.time() > deadline:
+                raise TimeoutError(f"machine {machine} did not come up")
+            time.sleep(0.1)
 
     def _up_commands(self) -> list[list[object]]:
         up = ["up", "--cluster", self._file, "--no-restart"]

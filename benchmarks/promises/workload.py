@@ -75,6 +75,8 @@ class Version:
                     "outcome": outcome_of(way_out["vni"], frame, counter_at)
                     if frame and way_out
                     else DROPPED,
+                    "port": packet["port"],
+                    "racks": sorted({port["endpoint"] for port in self.document["ports"]}),
                     "ends": [self.entrance(flow)[0], way_out.get("endpoint")],
                     "bytes": max(len(packet["in"]) // 2, len(frame), packet.get("longest_bytes", 0)),
                 }

@@ -2,8 +2,10 @@
 
 import pytest
 
+from tasuki.rollout import State
 from tests.rollout.scenario import small_clos
 from tests.rollout.test_fabric_changes import Refit
+from tests.simulator.control import LeaderGoneError
 from tests.simulator.moves import MovingWorld
 
 
@@ -13,24 +15,26 @@ def test_every_promise_holds_while_switches_move(seed):
 
 
 class Move(Refit, MovingWorld):
-    pass
+    """Its leader dies as soon as it has stored any step of a move."""
+
+    waves = frozenset[tuple[str, ...]]()
+
+    def check_stored(self, state: State) -> None:
+        before = self.stored.topology
+        super().check_stored(state)
+        if state.topology != before:
+            if (move := state.topology.move) and move.wave:
+                self.waves |= {tuple(move.wave)}
+            raise LeaderGoneError
 
 
 def test_holders_and_all_of_a_racks_switches_move_with_no_loss_though_the_leader_dies_at_each_step():
     cluster = Move(small_clos(racks=1, spines=3))
     cluster.deploy("a", "Ab")
     switches = sorted(cluster.holders("a").union(cluster.fabric.endpoints["pod0-rack0"].switches))
-    before, steps = dict(cluster.fabric.machines), []
-    cluster.move(switches)
-
-    def has_ended() -> bool:
-        topology = cluster.stored.topology
-        if topology and topology not in steps:
-            steps.append(topology)
-            cluster.leader = None
-        return bool(topology) and not topology.move
-
-    cluster.until(has_ended)
-    assert len({tuple(step.move.wave) for step in steps if step.move and step.move.wave}) >= 2
+    before = dict(cluster.fabric.machines)
+    cluster.tick(lambda: cluster.move(switches))
+    cluster.until(lambda: cluster.stored.topology and not cluster.stored.topology.move)
+    assert len(cluster.waves) >= 2
     assert all(cluster.homes[switch].machine != before[switch] for switch in switches)
     cluster.expect_nothing_lost()

@@ -3,6 +3,7 @@
 import numpy as np
 
 from ..probes import CONTROLLED
+from ..record import Note
 from .evidence import Evidence, Finding, spread
 
 ANSWERED_WITHIN_S = 5  # Beyond this a write has waited, even on a busy machine.
@@ -24,13 +25,25 @@ def writes_are_whole(seen: Evidence) -> Finding:
     return Finding(len(serials), seen.bunches(serials[seen.fates.count[serials] == 0], "met half a write"))
 
 
+def _is_live_at(write: Note, port: int | None) -> bool:
+    """A 202 must name some port, and speaks for all others."""
+    named = write["answer"].get("unreachable_ports") if write["status"] == 202 else None
+    return write["status"] == 200 or bool(named and port not in named)
+
+
 def writes_are_live(seen: Evidence) -> Finding:
     """A packet shows no older write than was answered when it was sent, and none that was not yet made."""
     breaches, cases = [], 0
     for name, serials in _arrivals(seen).items():
         writes = seen.entry_writes(name)
-        answered = [write["ended"] for write in writes if write["status"] == 200]
-        oldest = 1 + np.searchsorted(answered, seen.record.sent["at"][serials])
+        oldest, ports = np.ones(len(serials), int), seen.entry_ports[serials]
+        for port in np.unique(ports).tolist():
+            answered = {
+                shows: write["ended"] for shows, write in enumerate(writes, 2) if _is_live_at(write, port)
+            }
+            before = np.searchsorted(list(answered.values()), seen.record.sent["at"][serials[ports == port]])
+            oldest[ports == port] = np.array([1, *answered])[before]
+        oldest[seen.stayed_behind_a_cut[serials]] = 1
         newest = 1 + np.searchsorted([write["began"] for write in writes], seen.fates.arrived[serials])
         shown = seen.fates.count[serials]
         breaches += seen.bunches(serials[(shown > 0) & (shown < oldest)], "missed an answered write")
@@ -47,7 +60,7 @@ def writes_last(seen: Evidence) -> Finding:
     breaches, took_s = [], []
     for name in _arrivals(seen):
         for revision, write in enumerate(seen.entry_writes(name), 1):
-            if write["status"] != 200 or write["answer"].get("revision", revision) != revision:
+            if not _is_live_at(write, None) or write["answer"].get("revision", revision) != revision:
                 when = seen.record.when(write["began"])
                 breaches.append(
                     f"{name}: write {revision}, at {when}, got {write['status']} {write['answer']}"
@@ -78,6 +91,10 @@ def _hindrances(seen: Evidence, name: str) -> list[tuple[float, float]]:
                 ]
             )
             spans.append((failure["at"], led + ROUTED_WITHIN_S))
+    if name == CONTROLLED:  # P4Runtime cannot answer that a write is live at only some ports.
+        spans += [
+            (at, until + ROUTED_WITHIN_S) for at, until in allowed.not_yet_given_up(seen.racks_of(name))
+        ]
     rotations = (each for each in seen.record.notes["operation"] if each["what"] == "rotation")
     own = [(each["at"], each["until"] + ANSWERED_WITHIN_S) for each in rotations if name == CONTROLLED]
     undos = (write for write in seen.record.notes["write"] if write["name"] == name and "restored" in write)

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -44,6 +45,7 @@ class Fates:
     matches_any: np.ndarray  # Some acknowledged version, submitted before it arrived, gives this output.
     matches_live: np.ndarray  # So does one that is no older than what was live when it was sent.
     droppable: np.ndarray  # Such a version's program drops it.
+    matches_reachable: np.ndarray  # As `matches_live`, by what was said to be reachable at its port.
 
 
 @dataclass(frozen=True)
@@ -166,22 +168,54 @@ class Evidence:
 
     @cached_property
     def _live_times(self) -> dict[str, np.ndarray]:
-        times = {}
-        for name in (stream["name"] for stream in self.streams):
-            by_number = defaultdict(list)
-            for index, write in enumerate(self.versions(name)):
-                by_number[write["answer"]["version"]].append((write["began"], index))
-            seen = np.full(len(self.versions(name)), np.inf)
-            for reading in self.readings:
-                number = reading["rows"].get(name, {}).get("live_version")
-                if known := [index for began, index in by_number[number] if began < reading["asked"]]:
-                    seen[known[-1]] = min(seen[known[-1]], reading["ended"])
-            times[name] = np.minimum.accumulate(seen[::-1])[::-1]
-        return times
+        return {each["name"]: self._first_said(each["name"], "live_version") for each in self.streams}
+
+    def _first_said(self, name: str, key: str, port: int | None = None) -> np.ndarray:
+        """For each version, when a status that did not name the port first had it or a later one as `key`."""
+        by_number = defaultdict(list)
+        for index, write in enumerate(self.versions(name)):
+            by_number[write["answer"]["version"]].append((write["began"], index))
+        seen = np.full(len(self.versions(name)), np.inf)
+        for reading in self.readings:
+            row = reading["rows"].get(name, {})
+            number = None if port in (row.get("unreachable_ports") or ()) else row.get(key)
+            if known := [index for began, index in by_number[number] if began < reading["asked"]]:
+                seen[known[-1]] = min(seen[known[-1]], reading["ended"])
+        return np.minimum.accumulate(seen[::-1])[::-1]
 
     def live_at(self, name: str) -> np.ndarray:
         """For each version, when it or a later one was first said to be live."""
         return self._live_times[name]
+
+    def racks_of(self, name: str) -> set[str | None]:
+        versions = (v for each in self.streams if each["name"] == name for v in each["versions"].values())
+        flows = [flow for version in versions for flow in version]
+        return {rack for flow in flows for rack in flow.get("racks", flow["ends"])}
+
+    def _each_flow(self) -> Iterator[tuple[Note, np.ndarray]]:
+        """Yield each flow's description, with its packets' serials."""
+        sent = self.record.sent
+        for index, stream in enumerate(self.streams):
+            own = np.flatnonzero(sent["stream"] == index)
+            for number, flow in enumerate(next(iter(stream["versions"].values()))):
+                yield flow, own[sent["flow"][own] == number]
+
+    @cached_property
+    def entry_ports(self) -> np.ndarray:
+        """By serial."""
+        ports = np.zeros(len(self.record.sent), int)
+        for flow, serials in self._each_flow():
+            ports[serials] = flow.get("port", 0)
+        return ports
+
+    @cached_property
+    def stayed_behind_a_cut(self) -> np.ndarray:
+        """By serial: it entered and was to leave on a machine that the operator had wrongly said was off."""
+        at, found = self.record.sent["at"], np.zeros(len(self.record.sent), bool)
+        for flow, serials in self._each_flow():
+            for start, end in self.excuses.wrongly_given_up(flow["ends"]):
+                found[serials] |= (start < at[serials]) & (at[serials] < end)
+        return found
 
     @cached_property
     def fates(self) -> Fates:
@@ -191,7 +225,7 @@ class Evidence:
         arrived, outcome, count = sent["at"] + FLIGHT_S, np.zeros(len(sent), "u8"), np.zeros(len(sent), "i8")
         arrived[serials], outcome[serials], count[serials] = (received[c] for c in ("at", "outcome", "count"))
         fates = Fates(
-            np.bincount(serials, minlength=len(sent)), arrived, count, *np.zeros((3, len(sent)), bool)
+            np.bincount(serials, minlength=len(sent)), arrived, count, *np.zeros((4, len(sent)), bool)
         )
         for index, stream in enumerate(self.streams):
             self._match(stream, np.flatnonzero(sent["stream"] == index), outcome, fates)
@@ -201,6 +235,11 @@ class Evidence:
         sent, writes = self.record.sent[serials], self.versions(stream["name"])
         oldest = np.searchsorted(self.live_at(stream["name"]), sent["at"]) - 1
         newest = np.searchsorted([write["began"] for write in writes], fates.arrived[serials]) - 1
+        reachable, ports = np.zeros_like(oldest), self.entry_ports[serials]
+        for port in np.unique(ports).tolist():
+            said = self._first_said(stream["name"], "reachable_version", port)
+            reachable[ports == port] = np.searchsorted(said, sent["at"][ports == port]) - 1
+        oldest[self.stayed_behind_a_cut[serials]] = reachable[self.stayed_behind_a_cut[serials]] = 0
         for start, end in self.holds(stream["name"]):
             while_held = (start < fates.arrived[serials]) & (fates.arrived[serials] < end)
             newest[while_held] = sum(write["began"] < start for write in writes) - 1
@@ -211,6 +250,7 @@ class Evidence:
             same, current = expected == outcome[serials], last_use >= np.maximum(oldest, 0)
             fates.matches_any[serials] |= same & (last_use >= 0)
             fates.matches_live[serials] |= same & current
+            fates.matches_reachable[serials] |= same & (last_use >= np.maximum(reachable, 0))
             fates.droppable[serials] |= (expected == DROPPED) & current
 
     @cached_property

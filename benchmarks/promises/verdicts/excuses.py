@@ -20,6 +20,7 @@ RECALL_S = 15  # Hosts may still be the ones in use this long after others were 
 READING_S = 3  # Hosts seen this long after a packet was sent may already have been in use.
 ROUTES_LAPSE_S = 10  # Routes may still be the ones in use this long after others were seen.
 LAST_PACKETS_S = 0.1  # A packet sent within this time of a deletion or a stop may enter after it.
+FENCED_WITHIN_S = 5  # From the end of a cut until a controller has reached the nodes behind it.
 STEPS_IN_A_SECOND = 10  # How finely paths are worked out.
 
 LEADERLESS_ROLES = ("leader", "store", "control")
@@ -133,8 +134,24 @@ class Excuses:
         return [(at, _due_back(at, self.silences)) for at in (failure["at"], failure["until"])]
 
     def crashes_around(self, start: float, end: float) -> list[Note]:
-        """The failures that took a node's memory. A pause or a cut takes none."""
-        return [failure for failure in self.failures_around(start, end) if failure["how"] != "pause"]
+        """The failures that took a node's memory. A pause or a cut takes none, until it is given up."""
+        failures = self.failures_around(start, end)
+        return [each for each in failures if each["how"] != "pause" or each.get("given_up", math.inf) < end]
+
+    def wrongly_given_up(self, ends: Collection[str | None]) -> list[tuple[float, float]]:
+        """When both ends of a flow ran on behind a cut, although the operator had said that they were off."""
+        return [
+            (failure["given_up"], failure["until"] + FENCED_WITHIN_S)
+            for failure in self.failures
+            if "given_up" in failure
+            and failure["how"] == "pause"
+            and set(ends) - {None} <= set(failure["names"])
+        ]
+
+    def not_yet_given_up(self, racks: Collection[str | None]) -> list[tuple[float, float]]:
+        """When a machine with one of these racks held `live_version` back, before it was given up."""
+        lost = (each for each in self.failures if "given_up" in each and set(racks) & set(each["names"]))
+        return [(failure["at"], failure["given_up"]) for failure in lost]
 
     def hosts(self, name: str, failure: Note, *, stateful: bool = False) -> set[str]:
         """The switches that may have run a deployment, or its registers and meters, as a failure came."""

@@ -70,7 +70,7 @@ class Model:
     def take(self, step: Note, *, may_be_refused: bool = False) -> list[str]:
         """Follow one step, and return what is wrong with its answer and with the reading after it."""
         flaws = [f"got {step['status']} {step['answer']}"] * (not (may_be_refused or self._may_answer(step)))
-        is_done = step["status"] in (200, 201) and step["action"] in ("write", "edit", "undo")
+        is_done = step["status"] in (200, 201, 202) and step["action"] in ("write", "edit", "undo")
         expected, read = self._outcome(step) if is_done else self.present, _rows(step["read"]["rows"])
         ranking = self._ranked(
             expected, read, is_an_edit=is_done and step["action"] != "write" and not step.get("keeps")
@@ -104,9 +104,9 @@ class Model:
         return own + others + inserted
 
     def _may_answer(self, step: Note) -> bool:
-        status, rows = step["status"], self.present.rows
+        status, rows = 200 if _named_ports(step) else step["status"], self.present.rows
         if step["action"] == "repeat":
-            return status in (200, 201) and step["answer"] == self.answers[step["key"]]
+            return status in (200, 201) and _unnamed(step["answer"]) == _unnamed(self.answers[step["key"]])
         if step["action"] == "look":
             return step["is_as_submitted"]
         if step["action"] == "write":
@@ -172,6 +172,15 @@ class Model:
         return flaws
 
 
+def _named_ports(step: Note) -> list[int]:
+    return step["answer"].get("unreachable_ports", []) if step["status"] == 202 else []
+
+
+def _unnamed(answer: Note) -> Note:
+    """A repeat names the ports that are out of reach by then."""
+    return {key: value for key, value in answer.items() if key != "unreachable_ports"}
+
+
 def _after(shown: Shown, changes: list[list]) -> Shown:
     """In an older version an insert replaces a row. A modify of a row that it lacks may do either."""
     shown = dict(shown)
@@ -207,11 +216,19 @@ def packets_meet_the_entries(seen: Evidence) -> Finding:
         model.take(step)
         states.append([(shown, number == model.version) for number, shown in model.serving.items()])
     began, arrivals, breaches, cases = [step["began"] for step in steps], _arrivals(seen), [], 0
+    first_missed = None  # Of the writes that were answered without the packets' port, since one had it.
     for index, step in enumerate(steps):
+        if 1 in _named_ports(step):
+            first_missed = first_missed or index
+        elif step["action"] == "write" and step["status"] in (200, 202):
+            first_missed = None
+        oldest = first_missed - 1 if first_missed else index
+        for start, end in seen.excuses.wrongly_given_up(step["ends"]) if "ends" in step else ():
+            oldest = 0 if start < step["ended"] < end else oldest
         for packet in step["packets"]:
             for arrival in (each for each in arrivals[packet["serial"]] if not each["is_icmp"]):
                 cases += 1
-                allowed = [each for state in states[index : bisect(began, arrival["at"])] for each in state]
+                allowed = [each for state in states[oldest : bisect(began, arrival["at"])] for each in state]
                 if not any(_explains(*each, packet["key"], arrival) for each in allowed):
                     met = f"{[arrival[table] for table in WRITING_TABLES]} for key {packet['key']}"
                     breaches.append(f"after the {step['action']} at {seen.record.when(step['began'])}: {met}")

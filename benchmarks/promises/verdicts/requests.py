@@ -160,7 +160,8 @@ def _unhindered_wait_s(seen: Evidence, life: Life, version: Note) -> float:
     """From its acknowledgement to the last reading in which it was not yet live."""
     number, start = version["answer"]["version"], version["ended"]
     end = max([start, *(row["asked"] for row in life.readings if (row["live_version"] or 0) < number)])
-    return seen.unhindered_s(start, end, seen.holds(life.name))
+    silences = seen.excuses.not_yet_given_up(seen.racks_of(life.name))
+    return seen.unhindered_s(start, end, seen.holds(life.name) + silences)
 
 
 def requests_are_answered(seen: Evidence) -> Finding:

@@ -172,13 +172,6 @@ class Agent:
         if homeless:
             self.has_reported.set()
             return
-        if (
-            unknown := {home.machine for home in orders.homes.values()}
-            - self._supervisor.blueprint.machines.keys()
-        ):
-            raise ConflictError(
-                f"This machine does not know {min(unknown)}: give it the latest cluster file."
-            )
         started = await self._supervisor.adopt(partial(_with_fabric, fabric=fabric, homes=orders.homes))
         self._starting = self._supervisor.blueprint.processes.keys() & {*self._starting, *started}
         if self._starting and not await self._have_all_started():
@@ -242,6 +235,8 @@ def _with_fabric(blueprint: Blueprint, fabric: Fabric, homes: Mapping[str, api.H
         if not process.role.is_node or name in fabric.neighbours
     }
     for name, home in homes.items():
+        if home.machine not in blueprint.machines:
+            raise ConflictError(f"Machine {home.machine} is unknown here: use the latest cluster file.")
         if name not in processes or processes[name].number != home.device_id:
             role = _role(name, fabric)
             ports = {port: host_and_port(home.addresses[port])[1] for port in PORTS_OF[role]}

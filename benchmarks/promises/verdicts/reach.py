@@ -1,0 +1,47 @@
+"""Promises about the ports that stay in reach while a machine is silent."""
+
+import numpy as np
+
+from .evidence import Evidence, Finding, Life
+from .requests import LIVE_WITHIN_S
+
+NAMED_FOR_S = 15  # A port may still be called unreachable this long after its rack is back under a leader.
+
+
+def reachable_means_live(seen: Evidence) -> Finding:
+    """A packet meets no version older than one that was said to be reachable without naming its port."""
+    delivered = seen.fates.copies > 0
+    stale = np.flatnonzero(delivered & seen.fates.matches_live & ~seen.fates.matches_reachable)
+    return Finding(int(delivered.sum()), seen.bunches(stale, "met a version older than the reachable one"))
+
+
+def edits_reach_what_they_can(seen: Evidence) -> Finding:
+    """Each version is soon live at every port in reach, and only ports that a fault has hit are named."""
+    breaches, waits_s = [], []
+    for life in seen.lives:
+        for version in life.versions:
+            number, start = version["answer"]["version"], version["ended"]
+            behind = (
+                row["asked"]
+                for row in life.readings
+                if (row.get("reachable_version") or row["live_version"] or 0) < number
+            )
+            waits_s.append(seen.unhindered_s(start, max([start, *behind]), seen.holds(life.name)))
+            if waits_s[-1] >= LIVE_WITHIN_S:
+                when = seen.record.when(start)
+                breaches.append(f"{life.name}: version {number} of {when} waited {waits_s[-1]:.0f} s")
+        breaches += _named_for_no_reason(seen, life)[:1]
+    return Finding(len(waits_s), breaches, f"at most {max(waits_s, default=0):.1f} s")
+
+
+def _named_for_no_reason(seen: Evidence, life: Life) -> list[str]:
+    flows = (flow for each in seen.streams[life.stream]["versions"].values() for flow in each)
+    racks, breaches = {flow.get("port"): flow["ends"][0] for flow in flows}, []
+    for row in (row for row in life.readings if row.get("unreachable_ports")):
+        since = row["asked"] - NAMED_FOR_S
+        hit = {name for each in seen.excuses.failures_around(since, row["ended"]) for name in each["names"]}
+        hit = hit.union(*(cut["cut"]["nodes"] for cut in seen.excuses.out_of_reach(since, row["ended"])))
+        for port in racks.keys() & row["unreachable_ports"]:
+            if racks[port] not in hit and not seen.excuses.is_stopped(since, row["ended"]):
+                breaches.append(f"{life.name}: port {port} was named at {seen.record.when(row['asked'])}")
+    return breaches
