@@ -110,6 +110,8 @@ One that is *superseded in part* says at its top by what.
 - [A planned stop, and what a restore is](decisions/a-planned-stop.md), *superseded in part*
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)
+- [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
+- [Adding and removing machines](decisions/adding-and-removing-machines.md)
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [What a poll costs the leader](decisions/api-polling.md)
