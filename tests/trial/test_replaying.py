@@ -125,3 +125,11 @@ def test_a_sandbox_picks_among_a_selectors_actions_as_the_interpreter_does():
         assert sandbox.process_copies(1, frame, 0) == [(outcome.port, outcome.frame)]
         shown.add(commands.shown_in(outcome.frame))
     assert shown == {1, 2, 3}
+
+
+def test_a_lower_rate_is_put_down_to_the_meter():
+    policer, stricter = example("extras/policer.json"), example("extras/policer.json")
+    stricter["entries"]["meter_entries"][0]["config"] = {"cir": 100, "cburst": 200, "pir": 200, "pburst": 400}
+    found = replay(stricter, [{"port": 1, "src": "10.4.0.1:1", "dst": "10.4.3.1:2"}] * 100, policer)
+    assert 90 < found.changed < 100
+    assert [cause.now for cause in found.causes] == ["a meter measures it"]

@@ -12,8 +12,10 @@ from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
 
 from tasuki import p4
+from tasuki.p4.metering.rates import METER_PREFIX
 from tasuki.trial.unsplit import Passes, Unsplit
 
+_METERING = "a meter measures it"
 _TEMPORARY = re.compile(r"(\w+_)?(tmp|key|retval|hasReturned|hasExited)(_\d+)?")
 """p4c numbers its own variables afresh in each compilation."""
 
@@ -56,7 +58,9 @@ class Comparison:
             return None
         old_at, new_at = old.next_that_matters(old_at, new), new.next_that_matters(new_at, old)
         now, before = new.told(new_at), old.told(old_at)
-        if now == before:
+        if now == before == _METERING:
+            before = "it has other rates, or its buckets are at other levels"
+        elif now == before:
             is_same_call = new.steps[new_at].call == old.steps[old_at].call
             before = "its code is different" if is_same_call else "the action has other arguments"
         elif old.line(old_at) not in ("", new.line(new_at)):
@@ -163,6 +167,8 @@ def _identity(version: Unsplit, name: str) -> Hashable:
 
 def _in_words(version: Unsplit, step: p4.Step) -> str:
     node, text = version.nodes[step.node], version.excerpts.get(step.node, p4.Excerpt()).text
+    if node.name.startswith((METER_PREFIX, p4.RATES_PREFIX)):
+        return _METERING
     quoted = f"`{text}`" if text else node.name
     if isinstance(node, p4.Conditional):
         return f"{quoted} is {'true' if step.hit else 'false'}"
