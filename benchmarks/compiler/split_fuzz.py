@@ -1,7 +1,7 @@
 """Holds split programs against the unsplit ones, on programs of every origin.
 
     python -m benchmarks.compiler.split_fuzz SOURCE... [--seeds N] [--first-seed N]
-                                             [--edits] [--interpreter-only]
+                                             [--edits] [--shards] [--interpreter-only]
 
 A source is one of these:
 
@@ -12,6 +12,7 @@ A source is one of these:
 
 Each run cuts a program at random, so that a small one is split too, with all passes or a random few.
 With --edits, the splitter itself cuts it for small switches, starting from its split of an earlier version.
+With --shards, its tables and arrays are first cut into shards at random.
 Entries and packets are drawn unless the program brings its own. The chain must agree with the program in
 the interpreter (output, registers, counters, bytes on each link), and then on simple_switch. Where a program
 reads a clock or the like, only those packets count for which the unsplit program gave the interpreter's
@@ -24,7 +25,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -32,8 +33,15 @@ from random import Random
 from benchmarks.compiler.p4_agreement import has_one_answer
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
+from tasuki.shards import UNSHARDED, sharded_program
 from tasuki.split import ALL_PASSES, Split
-from tests.support.chains import differences, on_simple_switch, split_as_an_edit, split_at_random
+from tests.support.chains import (
+    differences,
+    on_simple_switch,
+    shard_at_random,
+    split_as_an_edit,
+    split_at_random,
+)
 from tests.support.programs.drawing import draw, with_replicas
 from tests.support.programs.looping import looping_program
 from tests.support.programs.ordinary import ordinary_program
@@ -92,7 +100,9 @@ def runs_of(source: str, seeds: range) -> Iterator[Run]:
             yield Run(str(each), seed, is_deployment=bool(deployments))
 
 
-def compare(run: Run, *, interpreter_only: bool, edits: bool = False) -> tuple[str, str]:
+def compare(
+    run: Run, *, interpreter_only: bool, edits: bool = False, shards: bool = False
+) -> tuple[str, str]:
     """A verdict, and its detail."""
     try:
         program, entries, packets = run.inputs()
@@ -102,7 +112,11 @@ def compare(run: Run, *, interpreter_only: bool, edits: bool = False) -> tuple[s
     some_passes = {name for name in sorted(ALL_PASSES) if random.random() < 0.6}
     cut = split_as_an_edit if edits else split_at_random
     try:
-        split = cut(program, random, ALL_PASSES if run.seed % 3 < 2 else some_passes)
+        sharding = shard_at_random(program, entries, random) if shards else UNSHARDED
+        split = cut(
+            sharded_program(program, sharding), random, ALL_PASSES if run.seed % 3 < 2 else some_passes
+        )
+        split = replace(split, sharding=sharding or split.sharding)
     except UnsupportedError as error:
         return "refused", str(error)
     except Exception as error:  # one run's crash must not hide the others' verdicts
@@ -148,13 +162,16 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--edits", action="store_true")
+    parser.add_argument("--shards", action="store_true")
     parser.add_argument("--interpreter-only", action="store_true")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     runs = [run for source in options.sources for run in runs_of(source, seeds)]
     verdicts = Counter()
     with ProcessPoolExecutor(options.workers) as pool:
-        compare_one = partial(compare, interpreter_only=options.interpreter_only, edits=options.edits)
+        compare_one = partial(
+            compare, interpreter_only=options.interpreter_only, edits=options.edits, shards=options.shards
+        )
         results = pool.map(compare_one, runs)
         for run, (verdict, detail) in zip(runs, results, strict=True):
             verdicts[verdict] += 1

@@ -43,9 +43,10 @@ def test_two_tables_that_each_need_another_model_get_one_each():
     assert sorted(segment.tables for segment in found.segments) == [("hosts",), ("rules",)]
 
 
-def test_a_table_is_proven_too_large_only_if_no_model_of_the_fabric_holds_it():
-    assert [reason.proven for reason in split_on_mixed_models(97).reasons] == [True]
-    assert [reason.proven for reason in split_on_mixed_models(60, avoid=frozenset("bd")).reasons] == [False]
+def test_a_table_is_proven_too_large_only_if_the_whole_fabric_could_not_hold_its_shards():
+    assert [reason.proven for reason in split_on_mixed_models(4 * 96 + 1).reasons] == [True]
+    assert list(split_on_mixed_models(97).sharding.tables) == ["rules"]
+    assert list(split_on_mixed_models(60, avoid=frozenset("bd")).sharding.tables) == ["rules"]
 
 
 def test_links_that_others_hold_are_no_proof():

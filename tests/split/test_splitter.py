@@ -185,9 +185,9 @@ def test_a_line_more_in_the_source_changes_no_segment(solver):
     assert [segment.program for segment in after.segments] == [segment.program for segment in before.segments]
 
 
-def test_a_table_too_large_for_any_switch_is_refused_with_proof():
-    (reason,) = split_of(chain(t5=replace(link(5), max_size=1 << 24))).reasons
-    assert (reason.code, reason.proven, reason.subjects) == ("sram", True, ("t5",))
+def test_a_table_too_large_for_all_switches_of_a_route_is_refused_with_proof():
+    (reason,) = split_of(chain(t5=replace(link(5), max_size=1 << 24)), max_segments=8).reasons
+    assert (reason.code, reason.proven, reason.subjects[0]) == ("sram", True, "t5")
 
 
 def test_a_tenant_cannot_name_a_header_so_that_it_passes_for_carried_values():

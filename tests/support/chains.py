@@ -13,6 +13,8 @@ from tasuki.emulator.engine import Result, Runner
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import CARRIED_HEADER_PREFIX, Refusal, needs_of
 from tasuki.fabric.packing import chain_stages
+from tasuki.shards import ArrayShards, Sharding, TableShards
+from tasuki.shards.choosing import uncuttable
 from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
 from tasuki.split import split as search_for_split
 from tasuki.split.carry import abstract, parts_of
@@ -51,6 +53,20 @@ def random_cuts(problem: search.Problem, random: Random) -> list[list[int]]:
                 inputs = sorted({*dict(units[i].after), *units[i].follows})
                 segment |= {a for a in inputs if units[a].repeatable and random.random() < 0.3}
     return [sorted(segment) for segment in segments]
+
+
+def shard_at_random(program: p4.Program, entries: p4.Entries, random: Random) -> Sharding:
+    """Cut most tables and arrays. The shards have little room to spare, so rows are often not at home."""
+    fixed, tables, arrays = uncuttable(program), {}, {}
+    for name, table in program.tables().items():
+        if table.keys and name not in fixed and random.random() < 0.6:
+            count, rows = random.randint(2, 4), len(table.const_entries or entries.of(name).rows)
+            tables[name] = TableShards(count, max(1, -(-rows // count) + random.choice([0, 0, 1])))
+    is_spread = random.random() < 0.7
+    for name, array in program.arrays.items():
+        if array.size > 1 and name not in fixed and random.random() < 0.8:
+            arrays[name] = ArrayShards(array.size, -(-array.size // random.choice([2, 3, 3, 3])), is_spread)
+    return Sharding(tables, arrays)
 
 
 def split_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
@@ -132,11 +148,17 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
             found.append(f"packet {number} left as {left}, not as {expected}")
         for port, frame in expected if passes < MOST_PASSES else ():
             pending += [(number, port, frame, passes + 1)] * (port == p4.PASS_PORT)
-    if _cells(state) != _cells(whole.state):
+    if _in_whole_arrays(_cells(state), split) != _cells(whole.state):
         found.append("the registers differ")
-    if state.packets != whole.state.packets or _miscounts_bytes(program, state.octets, whole.state):
+    counted, octets = _in_whole_arrays(state.packets, split), _in_whole_arrays(state.octets, split)
+    if counted != whole.state.packets or _miscounts_bytes(program, octets, whole.state):
         found.append("the counters differ")
     return found
+
+
+def _in_whole_arrays(cells: dict[tuple[str, int], int], split: Split) -> dict[tuple[str, int], int]:
+    slices = {name: split.sharding.slice_of(name) for name, _ in cells}
+    return {(slices[name].array, slices[name].first_cell + i): value for (name, i), value in cells.items()}
 
 
 def _miscounts_bytes(program: p4.Program, counted: dict, due: p4.State) -> bool:

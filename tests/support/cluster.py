@@ -12,6 +12,7 @@ import httpx
 from tasuki import api, p4
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster, running_cluster
+from tasuki.fabric import Fabric
 from tasuki.p4 import Assign, Const, Field, Param, op
 from tasuki.workload import RMT, clos
 from tests.support.programs import samples
@@ -129,9 +130,9 @@ class Rig:
 
 
 @contextmanager
-def running_rig(state: Path, store: str = "sqlite") -> Iterator[Rig]:
+def running_rig(state: Path, store: str = "sqlite", *, fabric: Fabric = FABRIC) -> Iterator[Rig]:
     with (
-        running_cluster(FABRIC, state, store=store, orchestrators=2) as cluster,
+        running_cluster(fabric, state, store=store, orchestrators=2) as cluster,
         Client.from_state(state) as client,
     ):
         yield Rig(cluster, client)

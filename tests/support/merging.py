@@ -5,7 +5,11 @@ from tasuki.entries.merging import Edit, Merged, Mode, merge
 
 
 def merged(latest: Catalog, contents: Contents, edit: Edit) -> Merged:
-    steps = merge(latest, contents, edit)
+    return finish(merge(latest, contents, edit))
+
+
+def finish(steps):
+    """Take all steps of some work, and return its result."""
     while True:
         try:
             next(steps)

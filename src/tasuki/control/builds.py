@@ -8,7 +8,7 @@ from typing import Any, Protocol
 
 import msgspec
 
-from tasuki.control.inheritance import inherit_arrays
+from tasuki.control.inheritance import inherit_arrays, registers_as_cut
 from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
@@ -42,10 +42,12 @@ from tasuki.p4runtime.p4info import packet_out_fields
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
+from tasuki.shards import ArrayShards, Sharding, sharded_program
 from tasuki.split import (
     Segment,
     Split,
     segment_entries,
+    sharding_for,
     split,
     split_with_what_fits,
     tables_left_out,
@@ -100,12 +102,12 @@ def compile_version(
     previous = decode_split(earlier_split) if earlier_split else None
     if previous and job.earlier[-1].is_outdated:
         previous = previous.as_a_hint()
-    targets = _Targets(job, target_compiler)
+    targets, heir = _Targets(job, target_compiler), _as_heir(job, kept)
 
     try:
         found = split_with_what_fits(
             partial(load_version, request, kept, meter_rates),
-            lambda p: _split(job, p, source, previous, targets),
+            lambda p: _split(job, p, source, previous, targets, registers_as_cut(heir)),
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
             is_deployed=job.own_build is not None,
@@ -116,9 +118,8 @@ def compile_version(
         return found
     program, entries, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
-    heir = _as_heir(job, kept)
     shapes = [shape for segment in result.segments for shape in segment.registers]
-    arrays = inherit_arrays(heir, blobs, program, shapes, entries.presets, ended_rows)
+    arrays = inherit_arrays(heir, blobs, program, result.sharding, shapes, entries.presets, ended_rows)
     if isinstance(arrays, Refusal):
         return arrays
     entries = replace(entries, presets=arrays.presets)
@@ -129,7 +130,9 @@ def compile_version(
         targets.load_banks(result.segments, banks)
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", f"A switch could not load its entries: {error}"),))
-    fits_beside = partial(_fits_beside, program, blobs, written_rows or {})
+    fits_beside = partial(
+        _fits_beside, sharded_program(program, result.sharding), result.sharding, blobs, written_rows or {}
+    )
     segments = tuple(
         ChainSegment(
             _segment_id(job, segment, partial(fits_beside, segment, bank)),
@@ -158,6 +161,7 @@ def compile_version(
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
+        sharding=result.sharding,
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
@@ -202,7 +206,12 @@ def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] 
 
 
 def _split(
-    job: CompileJob, program: Program, source: str, previous: Split | None, targets: "_Targets"
+    job: CompileJob,
+    program: Program,
+    source: str,
+    previous: Split | None,
+    targets: "_Targets",
+    registers: Mapping[str, ArrayShards],
 ) -> Split | Refusal:
     if previous and job.may_keep_split and not job.improve and _is_up_to_date(job, source):
         held = {name for segment in previous.segments for name in segment.tables}
@@ -217,6 +226,7 @@ def _split(
         previous=previous,
         improve=job.improve,
         try_segment=targets.compile,
+        sharding=sharding_for(program, job.limits, None if job.improve else previous, registers),
     )
 
 
@@ -295,6 +305,7 @@ def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], 
 
 def _fits_beside(
     program: Program,
+    sharding: Sharding,
     blobs: Mapping[str, bytes],
     written_rows: Mapping[str, int],
     segment: Segment,
@@ -305,7 +316,8 @@ def _fits_beside(
 
     A segment's tables are the source's, so the source stands in for it, which saves loading the segment.
     """
-    written_here = {table: written_rows[table] for table in written_rows.keys() & segment.tables}
+    written = {table: written_rows.get(sharding.whole_name(table)) for table in segment.tables}
+    written_here = {table: count for table, count in written.items() if count is not None}
     other = bank if digest(bank) == other_bank else blobs.get(other_bank)
     if bank == other and not written_here:
         return True

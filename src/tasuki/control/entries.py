@@ -50,6 +50,7 @@ from tasuki.writes.rates import ByteRates
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
 _POLL_S = 0.005
+_DIVIDE_AGAIN_AFTER_S = 1.0
 _OWED_IN_PASSING_S = 1.0
 """A write that finds more owed for those just before it waits again."""
 _FEWEST_IN_A_CROWD = 8
@@ -496,6 +497,8 @@ class Entries:
                 tasks.create_task(self._save(output))
             case writer.Compact():
                 tasks.create_task(self._compact(output))
+            case writer.Divide():
+                tasks.create_task(self._divide(output))
             case writer.CaughtUp():
                 on_caught_up()
 
@@ -507,6 +510,22 @@ class Entries:
     async def _save(self, save: writer.Save) -> None:
         await (self._term.commit(save.changes) if save.changes else self._term.confirm())
         self._writer.saved()
+        self._woken.set()
+
+    async def _divide(self, job: writer.Divide) -> None:
+        while not job.log.has_its_base:
+            try:
+                writes = self._writer.deployment(job.deployment)
+                if not any(each is job.log for each in writes.feeding.sharded_logs):
+                    return
+                name = job.log.catalog
+                job.log.take_base(writes.catalogs.get(name) or Catalog.decode(await self._blobs.get(name)))
+            except (NotFoundError, UnavailableError) as error:
+                if job.deployment not in self._state.deployments:
+                    return
+                log.warning("a log cannot be divided by shard yet", deployment=job.deployment, why=str(error))
+                await asyncio.sleep(_DIVIDE_AGAIN_AFTER_S)
+        self._writer.divided(job, await in_steps(job.log.divide(job.through)))
         self._woken.set()
 
     async def _compact(self, job: writer.Compact) -> None:

@@ -17,6 +17,7 @@ from tasuki.forwarding.pages import cast_presets, presets_of
 from tasuki.p4 import BUCKETS_PREFIX, Program, is_added, presets_in_bank
 from tasuki.p4.access import signed_registers
 from tasuki.rollout import Build, CompileJob
+from tasuki.shards import ArrayShards, Sharding, sharded_presets, sharded_program
 from tasuki.split import RegisterShape
 
 MOST_UNUSED_REGISTERS, MOST_UNUSED_REGISTER_BYTES = 1024, 64 << 20
@@ -38,6 +39,7 @@ def inherit_arrays(
     job: CompileJob,
     blobs: Mapping[str, bytes],
     program: Program,
+    sharding: Sharding,
     used: Sequence[RegisterShape],
     given_presets: Mapping[str, Mapping[int, int]],
     ended_rows: Sequence[Reason],
@@ -48,14 +50,17 @@ def inherit_arrays(
     `ended_rows` warn of direct counters and meters, and join the warnings of what the other arrays lose.
     """
     sources, signed = _sources(job), signed_registers(program)
-    earlier = {each.name: (build, each) for build in reversed(sources) for each in build.registers}
+    if reasons := tuple(_cut_otherwise(registers_as_cut(job), program, sharding)):
+        return Refusal(reasons)
+    earlier = {b.sharding.slice_of(each.name): (b, each) for b in reversed(sources) for each in b.registers}
+    given_presets = sharded_presets(given_presets, sharding)
     banks, registers, presets = _Banks(blobs), {}, {}
-    for shape in _declared(program, used):
-        name = shape.name
+    for shape in _declared(sharded_program(program, sharding), used):
+        name, own = shape.name, sharding.slice_of(shape.name)
         new_id = f"{job.deployment}:{name}.{job.version}"
         register = Register(new_id, name, shape.width_bits, shape.size, shape.writes_per_packet)
-        build, before = earlier.get(name, (None, None))
-        register = replace(register, is_signed=signed.get(name, bool(before and before.is_signed)))
+        build, before = earlier.get(own, (None, None))
+        register = replace(register, is_signed=signed.get(own.array, bool(before and before.is_signed)))
         cells = given_presets.get(name, {})
         if build and before and _can_become(before, register):
             register = replace(register, id=before.id)
@@ -67,15 +72,53 @@ def inherit_arrays(
         registers[name] = register
 
     in_use = {shape.name: registers[shape.name] for shape in used}
-    idle = sorted((registers.keys() - in_use.keys()) & {*earlier, *presets})
-    unused = tuple(registers[name] for name in idle)
+    idle = sorted(registers.keys() - in_use.keys())
+    unused = tuple(registers[name] for name in idle if name in presets or sharding.slice_of(name) in earlier)
     arrays = program.arrays.values()
     counter_sizes = {
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
-    losses = *_losses(job, registers, counter_sizes), *(() if job.clears_arrays else ended_rows)
+    declared = _as_declared(registers.values(), sharding)
+    losses = *_losses(job, declared, counter_sizes), *(() if job.clears_arrays else ended_rows)
     lost = job.own_build.lost_cells if job.own_build else losses
     return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, lost)
+
+
+def registers_as_cut(job: CompileJob) -> dict[str, ArrayShards]:
+    """Say how each register that has cells to keep is cut at present, if only into one slice."""
+    found = {}
+    for build in reversed(_sources(job)):
+        for name, register in _as_declared(build.registers, build.sharding).items():
+            found[name] = build.sharding.arrays.get(name, ArrayShards(register.size, register.size))
+    return found
+
+
+def _as_declared(registers: Iterable[Register], sharding: Sharding) -> dict[str, Register]:
+    """Give registers the names and the sizes that they have in the source."""
+    found = {}
+    for register in registers:
+        name = sharding.slice_of(register.name).array
+        found[name] = replace(register, name=name, size=sharding.arrays.get(name, register).size)
+    return found
+
+
+def _cut_otherwise(
+    before: Mapping[str, ArrayShards], program: Program, sharding: Sharding
+) -> Iterator[Reason]:
+    """Yield a reason for each register of which a cell that remains would be in another slice."""
+    for name in sorted(before.keys() & program.arrays.keys()):
+        old, size = before[name], program.arrays[name].size
+        new, remaining = sharding.arrays.get(name, ArrayShards(size, size)), min(old.size, size)
+        if min(old.cells_each, remaining) != min(new.cells_each, remaining):
+            yield Reason(
+                "registers",
+                f"Register {name} cannot keep its cells: a stage has {old.cells_each:,} of them, "
+                f"and could then hold only {new.cells_each:,}.",
+                old.cells_each,
+                new.cells_each,
+                subjects=(name,),
+                remedy="Keep its width, or give it another name to start it empty.",
+            )
 
 
 def _sources(job: CompileJob) -> Sequence[Build]:
@@ -123,9 +166,10 @@ def _losses(
     sizes: dict[tuple[str, str], int] = {}
     widths_bits: dict[str, int] = {}
     for build in _sources(job)[: 1 if job.is_paused else None]:
-        for key, size in _sizes(build.registers, build.counter_sizes).items():
+        declared = _as_declared(build.registers, build.sharding).values()
+        for key, size in _sizes(declared, build.counter_sizes).items():
             sizes[key] = max(size, sizes.get(key, 0))
-        for register in build.registers:
+        for register in declared:
             widths_bits[register.name] = max(register.width_bits, widths_bits.get(register.name, 0))
 
     new_sizes = _sizes(registers.values(), counter_sizes)

@@ -96,6 +96,12 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     def stop(self) -> int:
         return self.start + self.count
 
+    def moved(self, first_cell: int, size: int) -> "Page":
+        """Return a slice's page as one of the whole register, which has `size` cells."""
+        presets = {first_cell + index: value for index, value in unpack_presets(self.presets).items()}
+        start, shape = first_cell + self.start, msgspec.structs.replace(self.shape, size=size)
+        return msgspec.structs.replace(self, start=start, shape=shape, presets=pack_presets(presets))
+
     def unpacked(self) -> Span:
         content = zlib.decompress(self.packed)
         marks, values = content[: self.count], content[self.count :]

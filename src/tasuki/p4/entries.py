@@ -84,11 +84,13 @@ def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ..
 class TableEntries:
     """Rows are in order of precedence, whatever the kind of table: the first that matches wins.
 
-    `default` replaces the program's default action.
+    `default` replaces the program's default action. A shard's rows may have `orders`, which are their places
+    among the rows of the whole table.
     """
 
     rows: tuple[Entry, ...] = ()
     default: Call | None = None
+    orders: tuple[int, ...] = ()
 
 
 _EMPTY = TableEntries()

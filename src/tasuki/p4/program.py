@@ -38,6 +38,8 @@ OPENING_STATE = "tasuki_start"
 """The parser state that the plain split puts ahead of the source's."""
 NOTED_LENGTHS = "tasuki_lengths"
 """The metadata in which a segment's parser notes the lengths of varbits."""
+SHARD_MARK = "#"
+"""Stands between the name of a table or an array and the number of one of its shards."""
 MULTICAST_GROUPS = f"{ADDED_PREFIX}multicast_groups"
 INGRESS_SESSIONS = f"{ADDED_PREFIX}ingress_clone_sessions"
 EGRESS_SESSIONS = f"{ADDED_PREFIX}egress_clone_sessions"
@@ -140,12 +142,25 @@ class Header:
 
 @dataclass(frozen=True, slots=True)
 class Array:
-    """Registers, counters or meters. `bits` is a register's width, and 0 for the other two."""
+    """Registers, counters or meters. `bits` is a register's width, and 0 for the other two.
+
+    Only a shard has a `first_cell`, which is the index that its cell 0 has in the whole array.
+    """
 
     name: str
     kind: ArrayKind
     size: int
     bits: int = 0
+    first_cell: int | None = None
+
+    @property
+    def whole_name(self) -> str:
+        return self.name if self.first_cell is None else self.name.rpartition(SHARD_MARK)[0]
+
+    @property
+    def cells(self) -> range:
+        """Its cells' indexes in the whole array."""
+        return range(self.first_cell or 0, (self.first_cell or 0) + self.size)
 
 
 @dataclass(frozen=True, slots=True)

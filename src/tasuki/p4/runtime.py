@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
 from functools import partial
 from typing import Annotated, Any
 
@@ -15,7 +16,7 @@ from tasuki.p4.faults import Document, Place, Value, by_name, decode, full_name,
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
 from tasuki.p4.metering.rates import MeterConfig, direct_rate_entries, fault_in_rates, rate_entries
 from tasuki.p4.presets import RegisterEntry, read_presets, write_presets
-from tasuki.p4.program import Program, Table
+from tasuki.p4.program import SHARD_MARK, Program, Table
 from tasuki.p4.rekeying import state_id
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
 from tasuki.p4.settings import SettingsFile
@@ -51,6 +52,7 @@ class EntriesFile(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
     multicast_group_entries: list[MulticastGroup] = []
     clone_session_entries: list[CloneSession] = []
     register_entries: list[RegisterEntry] = []
+    row_orders: dict[str, tuple[Annotated[int, msgspec.Meta(ge=0, le=MAX_SIZE)], ...]] = {}
     target: Any = None
     p4info: Any = None
     bmv2_json: Any = None
@@ -93,6 +95,10 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         for name, rows in sorted(grouped.items()):
             with Place("table", name):
                 loaded |= _table_entries(tables[name], signature_of(tables[name], program), rows)
+        for name, orders in file.row_orders.items():
+            if SHARD_MARK not in name or name not in loaded or len(orders) != len(loaded[name].rows):
+                raise InputError(f"row_orders: {shown(name)} is not a shard with {len(orders)} rows")
+            loaded[name] = replace(loaded[name], orders=orders)
         return Entries(dict(sorted(loaded.items())), read_presets(file.register_entries, program))
 
 
@@ -122,7 +128,12 @@ def dump_entries(entries: Entries, program: Program) -> bytes:
         )
     rows = msgspec.Raw(b"[%b]" % b",".join(filter(None, texts)))
     presets = {"register_entries": write_presets(entries.presets)} if any(entries.presets.values()) else {}
-    return msgspec.json.encode({"table_entries": rows, **presets})
+    orders = {
+        name: held.orders for name, held in sorted(entries.restrict(tables).tables.items()) if held.orders
+    }
+    return msgspec.json.encode(
+        {"table_entries": rows, **presets, **({"row_orders": orders} if orders else {})}
+    )
 
 
 def _written_rows(held: TableEntries, table: TableSignature) -> bytes:

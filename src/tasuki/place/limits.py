@@ -125,7 +125,12 @@ class _Choices:
         self._largest = self._largest_first[0]
         every_model, mtu_bytes = tuple(network.census.models), network.fabric.mtu_bytes
         limits = Limits(
-            usual_model, budget_bytes, most_segments, every_model=every_model, mtu_bytes=mtu_bytes
+            usual_model,
+            budget_bytes,
+            most_segments,
+            every_model=every_model,
+            mtu_bytes=mtu_bytes,
+            switch_count=len(network.fabric.switches),
         )
         self.usual = self._for(usual_model, limits)
 

@@ -26,6 +26,7 @@ from tasuki.rollout.indexed import IndexedTable, differ, inverted, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.run_states import RunState
+from tasuki.shards import Sharding
 from tasuki.split.result import COMPILER_VERSION
 
 KEPT_EVENTS = 4096
@@ -147,6 +148,7 @@ class Build:
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
     was_misread: bool = False
     """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
+    sharding: Sharding = field(default_factory=Sharding)
 
     @property
     def registers(self) -> list[Register]:

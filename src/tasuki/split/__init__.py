@@ -19,7 +19,7 @@ from tasuki.split.result import (
     Solver,
     Split,
 )
-from tasuki.split.splitter import segment_entries, split
+from tasuki.split.splitter import segment_entries, sharding_for, split
 from tasuki.split.unsupported import with_omissions
 
 __all__ = [
@@ -37,6 +37,7 @@ __all__ = [
     "Split",
     "dependency_graph",
     "segment_entries",
+    "sharding_for",
     "split",
     "split_with_what_fits",
     "stable_names",

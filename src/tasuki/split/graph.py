@@ -74,7 +74,9 @@ def dependency_graph(program: p4.Program, split: Split | None = None) -> Depende
         for a in sorted(access.keys() & members(earlier[b])):
             tested = {field for c, fields in tests.items() if earlier[c] >> a & 1 for field in fields}
             edges += _edges(access[a], later, tested, program, decides=bool(deciders[b] >> a & 1))
-    held = [set(segment.tables) for segment in split.segments] if split else []
+    held = (
+        [set(map(split.sharding.whole_name, segment.tables)) for segment in split.segments] if split else []
+    )
     tables = (
         GraphTable(
             table.name,

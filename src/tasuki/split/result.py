@@ -9,6 +9,7 @@ import xxhash
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.p4 import Field
 from tasuki.records import Record
+from tasuki.shards import Sharding
 
 Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]
@@ -25,7 +26,7 @@ class Limits:
     """Each segment must pack into an empty switch of `model`. The budget leaves out the tag.
 
     Only a table or an array's tables that cannot fit `model` may have a segment that needs one of `larger`.
-    `every_model` are all that the fabric has. A refusal is proven only if it holds against each of them.
+    `every_model` and `switch_count` are the fabric's. A refusal is proven only if it holds against those.
     `mtu_bytes` is the fabric's. A split that carries all its frames is preferred to one with fewer bytes.
     """
 
@@ -35,6 +36,7 @@ class Limits:
     larger: tuple[SwitchModel, ...] = ()
     every_model: tuple[SwitchModel, ...] = ()
     mtu_bytes: int = 1514
+    switch_count: int | None = None
 
     @property
     def models_fingerprint(self) -> int:
@@ -110,7 +112,8 @@ class Split:
     frame_limit_bytes: int | None = None
     parses_clones_again: bool = False
     packed_into: int = 0
+    sharding: Sharding = field(default_factory=Sharding)
 
     def as_a_hint(self) -> "Split":
         """Keep only where a search may start, so that no segment of it is used again unchecked."""
-        return Split((), self.carried_bytes, self.memo)
+        return Split((), self.carried_bytes, self.memo, sharding=self.sharding)

@@ -8,7 +8,7 @@ carries the fabric's jumbo frames, that is taken.
 import gc
 import math
 import zlib
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
@@ -19,6 +19,7 @@ import msgspec
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal, SwitchModel, needs_of, table_blocks
+from tasuki.shards import UNSHARDED, ArrayShards, Sharding, choose_sharding, sharded_entries, sharded_program
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
@@ -33,6 +34,7 @@ from tasuki.split.report import (
     worst_plain_cut,
 )
 from tasuki.split.result import ALL_PASSES, Limits, Pass, Segment, Solver, Split
+from tasuki.split.shard_refusals import of_the_source, refuse_by_size
 from tasuki.split.verifier import verify, verify_segment, without_unused_arrays
 
 _SHARE_NEAR_PREVIOUS = 0.25
@@ -84,24 +86,42 @@ def split(
     solver: Solver = "default",
     passes: Collection[Pass] = ALL_PASSES,
     try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
+    sharding: Sharding | None = None,
 ) -> Split | Refusal:
     """A chain of segments that does what the program does, or why none was found.
 
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
+    What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
     limits = replace(limits, carried_budget_bytes=limits.carried_budget_bytes - envelope_bytes)
     judge = _Judge(limits, previous, try_segment)
-    found = _split(program, judge, time_limit_s, clock, seed, previous, improve, solver, passes)
+    if sharding is None:
+        sharding = sharding_for(program, limits, None if improve else previous)
+    if sharding and (refusal := refuse_by_size(program, sharding, limits)):
+        return refusal
+    sharded = sharded_program(program, sharding)
+    found = _split(sharded, judge, time_limit_s, clock, seed, previous, improve, solver, passes)
     if isinstance(found, Refusal):
-        return found
+        return of_the_source(found, sharding) if sharding else found
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
-    found = replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes)
+    found = replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes, sharding=sharding)
     return replace(
         found, parses_clones_again=p4.parses_clones_again(program), packed_into=limits.models_fingerprint
     )
+
+
+def sharding_for(
+    program: p4.Program,
+    limits: Limits,
+    previous: Split | None,
+    registers: Mapping[str, ArrayShards] | None = None,
+) -> Sharding:
+    """As `choose_sharding`, for the models that the limits allow."""
+    earlier = previous.sharding if previous else UNSHARDED
+    return choose_sharding(program, limits.model, limits.larger, earlier=earlier, registers=registers)
 
 
 class _Judge:
@@ -364,7 +384,9 @@ def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
 
 def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> tuple[bytes, ...]:
     """Each segment's entries file. A table keeps its keys and actions, so its entries are the source's."""
-    banks = []
+    signatures = {name: p4.signature_of(program.tables()[name], program) for name in split.sharding.tables}
+    entries = sharded_entries(entries, signatures, split.sharding)
+    program, banks = sharded_program(program, split.sharding), []
     for segment in split.segments:
         registers = {register.name for register in segment.registers}
         banks.append(p4.dump_entries(entries.restrict(set(segment.tables), registers), program))

@@ -594,9 +594,13 @@ def _shared_tables(
     names, other_segments = set[str](), {segment.id for segment in other_build.chain.segments}
     for segment in build.chain.segments:
         if segment.id in other_segments:
-            names.update(table.name for table in segment.needs.tables)
+            names.update(build.sharding.whole_name(table.name) for table in segment.needs.tables)
     spaces = [Space(Kind.ROW, name) for name in sorted(names & schema.tables.keys())]
-    return [TwoBanks(space, schema.capacity(space), contents, other_contents) for space in spaces]
+    banks = [TwoBanks(space, schema.capacity(space), contents, other_contents) for space in spaces]
+    for each in banks:
+        if shards := build.sharding.tables.get(each.space.name):
+            each.capacity_if_unlike = shards.rows_each
+    return banks
 
 
 def _without(records: list[Record], spaces: set[Space]) -> list[Record]:

@@ -19,13 +19,23 @@ then the store is an old copy, and a new write would take a revision that the sw
 
 import itertools
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from tasuki.forwarding import Run
 from tasuki.forwarding.feeds import Fed, Feed, Record, piece_of
-from tasuki.rollout import Generation, Situation, Stage, admitting_racks, is_cut_off, ports_at, still_carrying
+from tasuki.rollout import (
+    Build,
+    Generation,
+    Situation,
+    Stage,
+    admitting_racks,
+    is_cut_off,
+    ports_at,
+    still_carrying,
+)
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
+from tasuki.writes.sharded import ShardedLog
 
 RETRY_S = 0.25
 FEED_BYTES = 128 << 10
@@ -77,6 +87,24 @@ class _Audience:
     def __post_init__(self) -> None:
         self.firsts = [host for host in self.hosts.values() if host.segment == 0]
         self.laters = [host for host in self.hosts.values() if host.meets_stamped_packets]
+
+    @property
+    def lacks_its_log(self) -> bool:
+        """Whether its log has yet to be divided by shard for the first time."""
+        return isinstance(self.log, ShardedLog) and not self.log.end and not self.log.is_empty
+
+    def end(self, durable: int) -> int:
+        """Return the last revision that its hosts can be fed."""
+        return self.log.end if isinstance(self.log, ShardedLog) else durable
+
+    def note_logged(self, records: Iterable[Record], end: int) -> None:
+        """Take in records that have just been added to its log."""
+        changed = {table: record.revision for record in records for table in tables_in(record)}
+        for host in self.hosts.values():
+            if own := host.tables.intersection(changed):
+                host.needs = max(changed[table] for table in own)
+            if host.through is not None and host.through >= host.needs:
+                host.covered = max(host.covered, end)
 
     def prepared(self) -> float:
         """Return the last revision that every later segment could look up."""
@@ -153,6 +181,11 @@ class Feeding:
         """Those that packets may enter, now or soon."""
         return [audience.generation for audience in self._audiences.values()]
 
+    @property
+    def sharded_logs(self) -> list[ShardedLog]:
+        logs = (audience.log for audience in self._audiences.values())
+        return list({id(log): log for log in logs if isinstance(log, ShardedLog)}.values())
+
     def awaits_an_inherited_host(self, situation: Situation) -> bool:
         """Say whether one that may be in reach has yet to say which revision it has."""
         observed = situation.observed
@@ -178,7 +211,7 @@ class Feeding:
         for generation in generations:
             release = situation.state.release(generation.release)
             if release and generation.number not in self._shut:
-                audience = known.get(generation.number) or self._audience(generation, release.build.lineage)
+                audience = known.get(generation.number) or self._audience(generation, release.build)
                 self._audiences[generation.number] = audience
                 audience.may_be_committed = (
                     audience.may_be_committed
@@ -190,16 +223,32 @@ class Feeding:
         self.is_idle &= known.keys() == self._audiences.keys()
         self._has_followed = True
 
-    def _audience(self, generation: Generation, lineage: int) -> _Audience:
+    def _audience(self, generation: Generation, build: Build) -> _Audience:
         hosts: dict[tuple[str, int], _Host] = {}
         for node, entries in generation.routing.entries.items():
             for run in (entry.action for entry in entries if isinstance(entry.action, Run)):
                 host = hosts.setdefault((node, run.segment), _Host(node, run.segment, run.segment > 0))
                 host.meets_stamped_packets |= run.earlier_passes > 0
-        log = self._logs[lineage]
+        lineage, log = build.lineage, self._log_for(build)
         is_lagging = generation.stage is Stage.PENDING and not log.is_empty
         joined_at = None if is_lagging else 0
         return _Audience(generation, lineage, log, hosts, joined_at, is_lagging, not self._has_followed)
+
+    def _log_for(self, build: Build) -> Log:
+        source, tables = self._logs[build.lineage], build.sharding.tables
+        if not tables:
+            return source
+        for log in self.sharded_logs:
+            if log.source is source and log.tables == tables:
+                log.catalog = build.catalog  # The earlier build's may be deleted before it is needed.
+                return log
+        return ShardedLog(source=source, tables=tables, catalog=build.catalog)
+
+    def note_divided(self, log: ShardedLog, records: list[Record], through: int) -> None:
+        log.extend(records, through)
+        for audience in self._audiences.values():
+            if audience.log is log:
+                audience.note_logged(records, through)
 
     def note_durable(self, revision: int, records: Mapping[int, Record]) -> None:
         """These records, by lineage, have just been added to their logs."""
@@ -208,12 +257,8 @@ class Feeding:
             record = records.get(audience.lineage)
             if record and not audience.may_be_committed and not audience.is_lagging:
                 audience.is_lagging, audience.joined_at = True, None
-            changed = tables_in(record) if record else set()
-            for host in audience.hosts.values():
-                if not changed.isdisjoint(host.tables):
-                    host.needs = revision
-                elif host.through is not None and host.through >= host.needs:
-                    host.covered = revision
+            if not isinstance(audience.log, ShardedLog):
+                audience.note_logged([record] if record else [], revision)
 
     def hear(self, node: str, fed: Fed) -> None:
         audience = self._audiences.get(fed.generation)
@@ -235,7 +280,8 @@ class Feeding:
         else:
             host.through, host.floor, host.stamp = max(feed.through, feed.after), feed.floor, fed.stamp
         if host.through is not None:
-            host.covered = self.revision if host.through >= host.needs else max(host.covered, host.through)
+            end = audience.end(self.revision)
+            host.covered = end if host.through >= host.needs else max(host.covered, host.through)
 
     def _begin(self, host: _Host, fed: Fed, log: Log) -> None:
         self.is_ahead |= fed.through > (
@@ -250,7 +296,8 @@ class Feeding:
     def has_reached(self, floor: int) -> bool:
         """Say whether no host will ever ask for a record up to `floor`, unless it starts again."""
         for audience in self._audiences.values():
-            if not audience.log.is_empty and any((h.through or 0) < floor for h in audience.hosts.values()):
+            reached = (audience.end(self.revision), *(host.through or 0 for host in audience.hosts.values()))
+            if not audience.log.is_empty and min(reached) < floor:
                 return False
         return True
 
@@ -267,7 +314,7 @@ class Feeding:
                 may_stamp = min(audience.prepared(), prepared_in_newer.get(audience.lineage, math.inf))
                 if audience.joined_at is not None:
                     prepared_in_newer[audience.lineage] = may_stamp
-            for host in hosts:
+            for host in () if audience.lacks_its_log else hosts:
                 stamp = int(min(may_stamp, self.revision)) if host.segment == 0 else 0
                 is_due = self._is_due(host, audience.log, stamp, now_s)
                 if is_due or host.under_way:
@@ -281,11 +328,11 @@ class Feeding:
                     yield host.node, feed
 
     def _catch_up(self, audience: _Audience) -> None:
-        if not audience.is_lagging:
+        if not audience.is_lagging or audience.lacks_its_log:
             return
         hosts = audience.hosts.values()
         if audience.joined_at is None and all(
-            h.has_seen_the_end or h.has_failed or h.covered == self.revision for h in hosts
+            h.has_seen_the_end or h.has_failed or h.covered == audience.end(self.revision) for h in hosts
         ):
             audience.joined_at = self.revision
         if audience.joined_at is None:
@@ -313,7 +360,8 @@ class Feeding:
             if short > host.through or min(stamp, short) > host.stamp:
                 stamp, floor = min(stamp, short), audience.log.floor
                 return Feed(number, generation, host.segment, host.through, short, (), floor, stamp)
-        records, size_bytes, through = [], 0, self.revision
+        end = audience.end(self.revision)
+        records, size_bytes, through = [], 0, end
         for record in audience.log.after(max(host.through, host.covered)):
             changes = {space: each for space, each in record.changes.items() if space.name in host.tables}
             if changes:
@@ -322,7 +370,7 @@ class Feeding:
             if size_bytes >= FEED_BYTES:
                 through = record.revision
                 break
-        host.has_seen_the_end |= through == self.revision
+        host.has_seen_the_end |= through == end
         stamp = min(stamp, through) if through >= audience.log.floor else 0
         return Feed(
             number, generation, host.segment, host.through, through, tuple(records), audience.log.floor, stamp

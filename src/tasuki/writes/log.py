@@ -74,11 +74,14 @@ class Log:
         self.last_changed.update(dict.fromkeys(tables_in(record), record.revision))
 
     def after(self, revision: int) -> Iterator[Record]:
-        for index in range(bisect_right(self.records, revision, key=_revision_of), len(self.records)):
+        for index in range(self.count_through(revision), len(self.records)):
             yield self.records[index]
 
     def through(self, revision: int) -> list[Record]:
-        return self.records[: bisect_right(self.records, revision, key=_revision_of)]
+        return self.records[: self.count_through(revision)]
+
+    def count_through(self, revision: int) -> int:
+        return bisect_right(self.records, revision, key=_revision_of)
 
     def is_worth_compacting(self, floor: int) -> bool:
         """Say whether enough is new below `floor`. So compacting costs a fixed share of what writing does."""

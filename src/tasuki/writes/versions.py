@@ -64,6 +64,8 @@ class TwoBanks:
     one: Contents
     other: Contents
     size: int = 0
+    capacity_if_unlike: int | None = None
+    """A sharded table has only one shard's room for two lineages that differ, since any shard may be full."""
 
     def count(self) -> Generator[None, None, None]:
         self.size = len(self.one.spaces[self.space])
@@ -71,6 +73,9 @@ class TwoBanks:
             self.size += self.rows_for(key) - (key in self.one.spaces[self.space])
             if not number % _ITEMS_IN_A_STEP:
                 yield
+        fewer = min(len(self.one.spaces[self.space]), len(self.other.spaces[self.space]))
+        if self.capacity_if_unlike and self.size > fewer:
+            self.capacity = self.capacity_if_unlike
 
     def rows_for(self, key: bytes) -> int:
         values = self.one.get(self.space, key), self.other.get(self.space, key)

@@ -18,6 +18,8 @@ from tasuki.forwarding.feeds import Fed, Feed, Record
 from tasuki.rollout import Generation, Situation, Stage, buffers_begun_packets
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
+from tasuki.writes.log import Log
+from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0
 _AGE_MARGIN_S = 3.0
@@ -55,9 +57,18 @@ class Compact:
     """Give `log.compact` of the records to `compacted`, or None if that fails."""
 
     deployment: str
-    lineage: int
+    log: Log
     floor: int
     records: list[Record]
+
+
+@dataclass(frozen=True, slots=True)
+class Divide:
+    """Give the log its base if it lacks that. Then give `divided` the result of `log.divide(through)`."""
+
+    deployment: str
+    log: ShardedLog
+    through: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,7 +76,7 @@ class CaughtUp:
     """A generation is no longer `lagging`, so the planner should look again."""
 
 
-Output = Save | Send | Answer | Compact | CaughtUp
+Output = Save | Send | Answer | Compact | Divide | CaughtUp
 
 
 @dataclass(frozen=True, slots=True)
@@ -226,9 +237,20 @@ class Writer:
         writes = self._deployments.get(job.deployment) if job else None
         if job is None or writes is None or records is None:
             return
-        if job.lineage in writes.logs and writes.feeding.has_reached(job.floor):
-            writes.replace_records(job.lineage, job.floor, records)
+        if not writes.feeding.has_reached(job.floor):
+            return
+        if isinstance(job.log, ShardedLog):
+            job.log.replace(job.floor, records)
+            self._to_feed[writes.id] = None
+        for lineage in [lineage for lineage, each in writes.logs.items() if each is job.log]:
+            writes.replace_records(lineage, job.floor, records)
             self._to_save[writes.id] = None
+
+    def divided(self, job: Divide, records: list[Record]) -> None:
+        job.log.is_dividing = False
+        if writes := self._deployments.get(job.deployment):
+            writes.feeding.note_divided(job.log, records, job.through)
+            self._to_feed[writes.id] = None
 
     # Outputs
 
@@ -245,6 +267,10 @@ class Writer:
         return outputs
 
     def _feed(self, writes: DeploymentWrites, now_s: float) -> None:
+        for each in writes.feeding.sharded_logs:
+            if each.end < writes.feeding.revision and not (each.is_empty or each.is_dividing):
+                each.is_dividing = True
+                self._outputs.append(Divide(writes.id, each, writes.feeding.revision))
         lagging = writes.feeding.lagging
         self._outputs += [Send(node, feed) for node, feed in writes.feeding.feeds(self._situation, now_s)]
         if lagging and lagging != writes.feeding.lagging:
@@ -293,12 +319,15 @@ class Writer:
         floor = None
         while samples and not now_s - self._history_s < samples[0][0] <= now_s:
             floor = samples.popleft()[1]
-        if floor is not None and any(each.is_worth_compacting(floor) for each in writes.logs.values()):
+        if floor is None and not feeding.wanted_floor:
+            return
+        logs = [*feeding.sharded_logs, *writes.logs.values()]
+        if floor is not None and any(each.is_worth_compacting(floor) for each in logs):
             feeding.wanted_floor, feeding.is_idle = floor, False
         if feeding.wanted_floor and feeding.has_reached(feeding.wanted_floor):
             floor, feeding.wanted_floor = feeding.wanted_floor, 0
-            for lineage, each in writes.logs.items():
+            for each in logs:
                 if each.is_worth_compacting(floor):
-                    self._compacting = Compact(writes.id, lineage, floor, each.through(floor))
+                    self._compacting = Compact(writes.id, each, floor, each.through(floor))
                     self._outputs.append(self._compacting)
                     return

@@ -21,7 +21,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from itertools import islice
 from typing import TypeVar
@@ -39,6 +39,7 @@ from tasuki.forwarding.pages import changed_presets, presets_of
 from tasuki.p4 import presets_in_bank
 from tasuki.rollout import (
     AdminState,
+    Build,
     Deployment,
     Situation,
     State,
@@ -56,6 +57,7 @@ from tasuki.rollout.counters import (
     set_counters,
 )
 from tasuki.rollout.routes import holders_of
+from tasuki.shards import Sharding, Slice
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 
 MOST_ATTEMPTS = 20
@@ -92,6 +94,15 @@ class RegisterWrite:
     name: str
     cells: range | None
     value: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class SomeCells:
+    """Some `indexes` of a slice that begins at `first_cell`. With no register, they are all 0."""
+
+    register: Register | None
+    first_cell: int
+    indexes: range
 
 
 @dataclass(frozen=True, slots=True)
@@ -337,32 +348,45 @@ async def read_registers(
     leader: Leader, deployment: Deployment, *, only: str | None = None, start: int = 0
 ) -> list[api.Register]:
     """Read the registers that serve, from cell `start` on, until the answer is full."""
-    registers = [each for each in await _serving(leader, deployment) if only in (None, each.name)]
-    if only is not None and not registers:
+    serving = await _serving(leader, deployment)
+    names = [name for name in dict.fromkeys(each.array for each in serving) if only in (None, name)]
+    if only is not None and not names:
         raise NotFoundError(f"The version of {deployment.name} that serves has no register {only!r}.")
     found, room_words = [], _MOST_WORDS_IN_AN_ANSWER
-    for register in registers:
+    for name in names:
+        slices = {each.first_cell: serving[each] for each in sorted(serving) if each.array == name}
         cells: dict[int, int] = {}
         next_index = start
-        while next_index < register.size and room_words > 0:
-            page = await _next_page(leader, deployment, register, range(next_index, register.size))
-            cells.update(nonzero := page.nonzero(register.shape) if page else {})
-            room_words -= len(nonzero) * cell_words(register.width_bits)
-            next_index = page.stop if page else register.size
+        for first, register in slices.items():
+            while next_index < first + register.size and room_words > 0:
+                among = range(max(next_index - first, 0), register.size)
+                page = await _next_page(leader, deployment, register, among)
+                nonzero = page.nonzero(register.shape) if page else {}
+                cells.update((first + index, value) for index, value in nonzero.items())
+                room_words -= len(nonzero) * cell_words(register.width_bits)
+                next_index = first + (page.stop if page else register.size)
+        owners = dict.fromkeys(_owner(leader.situation(), deployment, each) for each in slices.values())
+        size = first + register.size
         found.append(
             api.Register(
-                name=register.name,
+                name=name,
                 width_bits=register.width_bits,
-                size=register.size,
-                owner=_owner(leader.situation(), deployment, register),
+                size=size,
+                owner=None if None in owners else ", ".join(map(str, owners)),
                 cells=cells,
-                next_index=next_index if next_index < register.size else None,
+                next_index=next_index if next_index < size else None,
             )
         )
     return found
 
 
-async def _serving(leader: Leader, deployment: Deployment) -> list[Register]:
+def _by_slice(build: Build) -> dict[Slice, Register]:
+    """Return the registers that a build's switches hold."""
+    held = (register for segment in build.chain.segments for register in segment.registers)
+    return {build.sharding.slice_of(register.name): register for register in held}
+
+
+async def _serving(leader: Leader, deployment: Deployment) -> dict[Slice, Register]:
     """Return the registers that a packet would meet now, whatever later version is on its way.
 
     A deployment that is starting again is given a moment, so that it never seems to have none.
@@ -372,9 +396,9 @@ async def _serving(leader: Leader, deployment: Deployment) -> list[Register]:
         situation = leader.situation()
         state, current = situation.state, situation.state.current(deployment.id)
         if current and (release := state.release(current.release)):
-            return [register for segment in release.chain.segments for register in segment.registers]
+            return _by_slice(release.build)
         if not state.deployments.get(deployment.id, deployment).is_interrupted:
-            return []
+            return {}
         if state.stop and not stopping.has_restarted(situation):
             raise ConflictError("The cluster is stopped. Registers can be read once it has started again.")
         await asyncio.sleep(_RETRY_AFTER_S)
@@ -403,26 +427,35 @@ async def clock_lag_us(leader: Leader, deployment: Deployment, register: Registe
     return await _ask_owner(leader, deployment, register, ask)
 
 
-def register_to_read(state: State, deployment: Deployment, name: str, indexes: range) -> Register | None:
-    """Find the register that has some of the latest version's cells. With None, they are all 0.
+def cells_to_read(state: State, deployment: Deployment, name: str, indexes: range) -> list[SomeCells]:
+    """Find the registers that have some of the latest version's cells.
 
-    During a pause it is the one that serves. Raises ConflictError if that has no such cells.
+    During a pause they are those that serve. Raises ConflictError if those have no such cells.
     """
-    build = state.target(state.deployments.get(deployment.id, deployment)).build
-    latest = next((register for register in build.registers if register.name == name), None)
-    serving = _serving_in_a_pause(state, deployment)
-    if serving is None or latest is None or (latest in build.unused_registers and name not in serving):
-        return latest
-    found = serving.get(name)
-    if found is None or found.width_bits > latest.width_bits or indexes.stop > found.size:
-        raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
+    build, serving = _latest_build(state, deployment), _serving_in_a_pause(state, deployment)
+    declared, found = {build.sharding.slice_of(each.name): each for each in build.registers}, []
+    for own, cells in build.sharding.slices_with(name, indexes):
+        source = latest = declared.get(own)
+        if serving is not None and latest and (own in serving or latest not in build.unused_registers):
+            source = serving.get(own)
+            if source is None or source.width_bits > latest.width_bits or cells.stop > source.size:
+                raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
+        found.append(SomeCells(source, own.first_cell, cells))
     return found
 
 
 async def each_cell(
-    leader: Leader, deployment: Deployment, register: Register | None, indexes: range
+    leader: Leader, deployment: Deployment, wanted: Iterable[SomeCells]
 ) -> AsyncIterator[tuple[int, int]]:
     """Yield the index and the value of some cells. A page is read only once the last has been taken."""
+    for some in wanted:
+        async for index, value in _each_cell_of(leader, deployment, some.register, some.indexes):
+            yield some.first_cell + index, value
+
+
+async def _each_cell_of(
+    leader: Leader, deployment: Deployment, register: Register | None, indexes: range
+) -> AsyncIterator[tuple[int, int]]:
     start = indexes.start
     if register and (stored := await _stored_cells(leader, deployment, register)) is not None:
         for index in indexes:
@@ -500,14 +533,33 @@ async def write_register(
     Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
     the owner passes over the pieces that were just written for an earlier leader, by whichever owner.
     """
-    register = _registers_of(leader.state, deployment).get(name)
-    if register is None:
+    build, serving = _latest_build(leader.state, deployment), _serving_in_a_pause(leader.state, deployment)
+    latest, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
+    if not by_slice.keys() <= latest.keys():
         raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
-    serving = _serving_in_a_pause(leader.state, deployment)
-    if serving is not None and serving.get(name) != register:
+    if serving is not None and any(serving.get(own) != latest[own] for own in by_slice):
         raise ConflictError(f"Register {name!r} changes with a version that a pause holds back.")
+    for own, its_writes in by_slice.items():
+        await _write_slice(leader, deployment, latest[own], its_writes, request or secrets.token_hex(16))
+
+
+def _writes_by_slice(
+    sharding: Sharding, name: str, writes: Sequence[RegisterWrite]
+) -> Mapping[Slice, Sequence[RegisterWrite]]:
+    if name not in sharding.arrays:
+        return {Slice(name, 0): writes}
+    found = defaultdict(list)
+    for write in writes:
+        for own, cells in sharding.slices_with(name, write.cells or range(sharding.arrays[name].size)):
+            found[own].append(replace(write, cells=cells))
+    return found
+
+
+async def _write_slice(
+    leader: Leader, deployment: Deployment, register: Register, writes: Sequence[RegisterWrite], request: str
+) -> None:
     piece: list[Fill] = []
-    pieces_done, request = 0, request or secrets.token_hex(16)
+    pieces_done = 0
 
     async def order(owner: str, generation: int) -> None:
         commit_guard()(leader.state)
@@ -530,7 +582,7 @@ async def write_register(
 def _is_about_to_change(state: State, deployment: Deployment, register: Register) -> bool:
     """Say whether the latest version has this register, and the one that serves has another form of it."""
     serving = state.release(state.deployments.get(deployment.id, deployment).serving)
-    is_the_latest = _registers_of(state, deployment).get(register.name) == register
+    is_the_latest = register in _by_slice(_latest_build(state, deployment)).values()
     return is_the_latest and serving is not None and register not in serving.build.registers
 
 
@@ -546,19 +598,17 @@ def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill
             yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")
 
 
-def _serving_in_a_pause(state: State, deployment: Deployment) -> dict[str, Register] | None:
-    """Return the registers that serve, by name, if a pause holds the latest version back."""
+def _serving_in_a_pause(state: State, deployment: Deployment) -> dict[Slice, Register] | None:
+    """Return the registers that serve, if a pause holds the latest version back."""
     deployment = state.deployments.get(deployment.id, deployment)
     serving = state.release(deployment.serving)
     if serving is None or not deployment.paused or serving.version == deployment.version:
         return None
-    return {register.name: register for segment in serving.chain.segments for register in segment.registers}
+    return _by_slice(serving.build)
 
 
-def _registers_of(state: State, deployment: Deployment) -> dict[str, Register]:
-    """Return the latest version's registers, by name."""
-    segments = state.target(state.deployments.get(deployment.id, deployment)).chain.segments
-    return {register.name: register for segment in segments for register in segment.registers}
+def _latest_build(state: State, deployment: Deployment) -> Build:
+    return state.target(state.deployments.get(deployment.id, deployment)).build
 
 
 def _owner(situation: Situation, deployment: Deployment, register: Register) -> str | None:

@@ -66,10 +66,10 @@ class SourceNames:
         return _WORD.sub(lambda word: self.of(word[0]), text)
 
     def renamed(self, split: Split) -> Split:
-        """Return a split to show to people. Its segments list only declared tables."""
+        """Return a split to show to people. Its segments list only declared tables, and their shards."""
         segments = []
         for segment in split.segments:
-            tables = tuple(filter(self.is_table, segment.tables))
+            tables = tuple(name for name in segment.tables if self.is_table(split.sharding.whole_name(name)))
             registers = tuple(replace(each, name=self.of(each.name)) for each in segment.registers)
             carried = tuple(map(self._value, segment.carried))
             segments.append(replace(segment, tables=tables, registers=registers, carried=carried))

@@ -6,11 +6,14 @@ The segments give the route, the carried values and the verdict. `narration` giv
 import copy
 import time
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
 from typing import Any
+
+from msgspec import structs
 
 from tasuki import api, p4
 from tasuki.control.inspection import answers
@@ -26,6 +29,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.rollout import Deployment, Generation, Release, Situation
+from tasuki.shards import shard_name, sharded_entries
 from tasuki.split import Split
 from tasuki.trial import Passes, changed_fields, copies_of
 
@@ -44,6 +48,17 @@ class PagedCells(dict[int, int]):
         self.pages = pages
         self._shape = shape
         self.lag_us = lag_us
+        self._lags_by_page_us: dict[int, int] = {}
+
+    @classmethod
+    def joined(cls, slices: Mapping[int, "PagedCells"], size: int) -> "PagedCells":
+        """Return a whole register, given its slices by their first cells. Each may have another owner."""
+        some = next(iter(slices.values()))
+        whole = cls([], structs.replace(some._shape, size=size), some.lag_us)
+        for first, own in slices.items():
+            whole.pages += (page.moved(first, size) for page in own.pages)
+            whole._lags_by_page_us |= {first + page.start: own.lag_us for page in own.pages}
+        return whole
 
     def get(self, index: int, default: Any = None, /) -> Any:
         if index in self:
@@ -51,7 +66,8 @@ class PagedCells(dict[int, int]):
         for page in self.pages:
             if page.start <= index < page.stop:
                 cell = page.nonzero(self._shape).get(index)
-                return default if cell is None else p4.later_by(cell, self.lag_us)
+                lag_us = self._lags_by_page_us.get(page.start, self.lag_us)
+                return default if cell is None else p4.later_by(cell, lag_us)
         return default
 
 
@@ -124,6 +140,10 @@ async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deplo
             holds_times = pages and register.name.startswith(p4.BUCKETS_PREFIX)
             lag_us = await clock_lag_us(leader, deployment, register) if holds_times else 0
             registers[register.name] = PagedCells(pages, register.shape, lag_us)
+    for name, shards in release.build.sharding.arrays.items():
+        names = {cells.start: shard_name(name, number) for number, cells in enumerate(shards.slices)}
+        if slices := {first: registers[own] for first, own in names.items() if own in registers}:
+            registers[name] = PagedCells.joined(slices, shards.size)
     return replace(snapshot, registers=registers, now_us=time.monotonic_ns() // 1000)
 
 
@@ -158,7 +178,8 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
     switches = walker.switches_by_pass(route)
     if not switches:
         return route
-    source = _interpreter(narrator.program, snapshot, snapshot.new_state())
+    entries = snapshot.entries.entries(narrator.program.tables())
+    source = p4.Interpreter(narrator.program, entries, state=snapshot.new_state())
     made = copies_of(source, port, frame, most_passes(snapshot.generation), snapshot.now_us)
     copies = list(islice(made, MOST_COPIES))
     return narrated(route, narrator, copies, switches, source.parsed_headers(port, frame))
@@ -200,9 +221,13 @@ class _Walker:
 
     def __init__(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
-        state = snapshot.new_state()
-        programs = (p4.load_segment(segment.program) for segment in snapshot.split.segments)
-        self._segments = [_interpreter(program, snapshot, state) for program in programs]
+        state, sharding, view = snapshot.new_state(), snapshot.split.sharding, snapshot.entries
+        programs = [p4.load_segment(segment.program) for segment in snapshot.split.segments]
+        whole = view.entries(sharding.whole_name(name) for program in programs for name in program.tables())
+        entries = sharded_entries(whole, view.schema.tables, sharding)
+        self._segments = [p4.Interpreter(program, entries, state=state) for program in programs]
+        self._looked_up: dict[tuple[int, str], set[str]] = defaultdict(set)
+        """The sharded tables that a packet has tried, by the number of the hop and its node."""
 
     def route(self, port: int, frame: bytes) -> api.Trace:
         """Return the way of the first copy that is delivered, or else that the program does not drop."""
@@ -211,14 +236,15 @@ class _Walker:
         return min(endings, key=lambda ending: (ending.drop is not None, ending.drop == "program"))
 
     def switches_by_pass(self, route: api.Trace) -> list[dict[str, str]]:
-        """For each pass, give the first switch on the route that has each table."""
+        """For each pass, give the first switch on the route that has each table, or whose shard decided."""
         passes: list[dict[str, str]] = []
-        for hop in route.hops:
+        for number, hop in enumerate(route.hops):
             if hop.segment == 0:
                 passes.append({})
             if hop.segment is not None:
                 for table in self._segments[hop.segment].program.tables():
                     passes[-1].setdefault(table, hop.node)
+                passes[-1] |= dict.fromkeys(self._looked_up[number, hop.node], hop.node)
         return passes
 
     def _walk(self, at: Hop | None, frame: bytes, before: tuple[api.Hop, ...]) -> Iterator[api.Trace]:
@@ -239,7 +265,12 @@ class _Walker:
                 yield from self._leave(at, bisect_right(share_bounds(shares), flow_hash(frame)), frame, hops)
             case Run() as run:
                 segment = self._segments[run.segment]
-                for outcome in segment.process_copies(run.in_port, frame, now_us=self._snapshot.now_us):
+                sharding, now_us = self._snapshot.split.sharding, self._snapshot.now_us
+                for outcome in segment.process_copies(
+                    run.in_port, frame, now_us=now_us, trace=bool(sharding)
+                ):
+                    tried = {sharding.whole_name(step.node) for step in outcome.trace}
+                    self._looked_up[len(before), at.node] |= tried & sharding.tables.keys()
                     hops = (*before, self._after_segment(hop, run.segment, outcome))
                     yield from self._leave(at, outcome.port, outcome.frame, hops)
             case _:
@@ -280,10 +311,6 @@ class _Walker:
         steps = p4.Interpreter(self._segments[index + 1].program).process(0, packet, trace=True).trace
         fields = steps[0].values if steps else {}
         return {value.name: fields.get(value.received_as, 0) for value in carried if value.received_as}
-
-
-def _interpreter(program: p4.Program, snapshot: Snapshot, state: p4.State) -> p4.Interpreter:
-    return p4.Interpreter(program, snapshot.entries.entries(program.tables()), state=state)
 
 
 def most_passes(generation: Generation) -> int:

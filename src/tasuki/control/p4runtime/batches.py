@@ -305,8 +305,9 @@ def _limit_counter_cells(switch: Switch, pipeline: Pipeline, writes: list[arrays
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A batch may set {MOST_COUNTER_CELLS} cells of counters.")
     state, deployment = switch.leader.state, switch.deployment
     unused = {counter.name for counter in pipeline.counters.values()}
-    for segment in state.target(deployment).chain.segments:
-        unused.difference_update(array.name for array in segment.needs.arrays)
+    build = state.target(deployment).build
+    for segment in build.chain.segments:
+        unused.difference_update(build.sharding.whole_name(array.name) for array in segment.needs.arrays)
     wanted: set[tuple[str, int]] = set()
     for write in writes:
         if write.name in unused and any(write.count):

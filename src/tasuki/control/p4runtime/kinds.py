@@ -458,10 +458,10 @@ async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIte
     for register in chosen(reader.pipeline.registers, wanted.register_id, "register"):
         indexes = arrays.cells_to_read(register, wanted)
         try:
-            source = cells.register_to_read(switch.leader.state, switch.deployment, register.name, indexes)
+            wanted_cells = cells.cells_to_read(switch.leader.state, switch.deployment, register.name, indexes)
         except ConflictError as error:
             raise GRPCError(Status.FAILED_PRECONDITION, str(error)) from None
-        async for index, value in cells.each_cell(switch.leader, switch.deployment, source, indexes):
+        async for index, value in cells.each_cell(switch.leader, switch.deployment, wanted_cells):
             data = arrays.write_value(register, value)
             message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
             yield p4r.Entity(register_entry=message)

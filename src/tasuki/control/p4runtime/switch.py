@@ -214,9 +214,12 @@ class Switch:
 
     def hosts_in(self, generation: Generation, is_wanted: Callable[[str], bool]) -> Iterator[Host]:
         """Find the copies that a generation's packets may meet, of the segments that have a wanted table."""
-        release = self.leader.state.release(generation.release)
-        for segment, copies in zip(release.chain.segments if release else (), generation.hosts, strict=False):
-            if any(is_wanted(table.name) for table in segment.needs.tables):
+        if (release := self.leader.state.release(generation.release)) is None:
+            return
+        for segment, copies in zip(release.chain.segments, generation.hosts, strict=False):
+            if any(
+                is_wanted(release.build.sharding.whole_name(table.name)) for table in segment.needs.tables
+            ):
                 yield from (Host(copy, segment.id) for copy in copies if copy in generation.routing.lasting)
 
     def translator(self, pipeline: Pipeline) -> Translator:

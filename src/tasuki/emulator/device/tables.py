@@ -8,7 +8,6 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
-from tasuki import p4
 from tasuki.digests import digest
 from tasuki.emulator import engine
 from tasuki.emulator.device import loading
@@ -76,8 +75,8 @@ class Tables:
             raise InputError(f"A route needs bank {binding.bank} of segment {binding.segment}, not held.")
         arrays = self.segments[binding.segment].engine.image.arrays
         for register in binding.registers:
-            shape = p4.Array(register.name, "register", register.size, register.width_bits)
-            if arrays.get(register.name) != shape:
+            own = arrays.get(register.name)
+            if not own or (own.kind, own.size, own.bits) != ("register", register.size, register.width_bits):
                 raise InputError(f"Segment {binding.segment} has no register {register.name} of that shape.")
 
     def _load_bank(self, key: BankKey, content: bytes, loader: Loader) -> HeldBank:

@@ -42,16 +42,27 @@ def wrapping(words: "array[int]") -> mmap.mmap:
 
 
 class Counters:
-    """A counter array: the packets and the bytes of each cell."""
+    """A counter array, or one segment's shards of it: the packets and the bytes of each cell."""
 
-    def __init__(self, size: int) -> None:
-        self.values = zeroed(2 * size)
+    def __init__(self) -> None:
+        self._slices: dict[range, mmap.mmap] = {}
+
+    def values(self, cells: range) -> mmap.mmap:
+        """Return the buffer in which some of the whole array's cells count."""
+        if cells not in self._slices:
+            self._slices = {**self._slices, cells: zeroed(2 * len(cells))}
+        return self._slices[cells]
 
     def nonzero(self) -> Counts:
-        words = memoryview(self.values).cast("Q")
-        return {index: (count, words[2 * index + 1]) for index, count in enumerate(words[::2]) if count}
+        counts: Counts = {}
+        for own, values in self._slices.items():
+            words = memoryview(values).cast("Q")
+            counts |= {own[at]: (count, words[2 * at + 1]) for at, count in enumerate(words[::2]) if count}
+        return counts
 
     def nonzero_among(self, cells: Iterable[int]) -> Counts:
-        words = memoryview(self.values).cast("Q")
-        counted = (index for index in cells if 2 * index < len(words) and words[2 * index])
-        return {index: (words[2 * index], words[2 * index + 1]) for index in counted}
+        counts, wanted = Counts(), list(cells)
+        for own, values in self._slices.items():
+            words, places = memoryview(values).cast("Q"), (cell - own.start for cell in wanted if cell in own)
+            counts |= {own[at]: (words[2 * at], words[2 * at + 1]) for at in places if words[2 * at]}
+        return counts

@@ -261,9 +261,9 @@ class RunningSegment:
                 values, marks = held.buffers_for(shape)
                 return values if region.kind == "values" else marks
             case "counter":
-                if (name := in_epoch(region.name, epoch)) not in self._counters:
-                    self._counters[name] = Counters(self.image.arrays[region.name].size)
-                return self._counters[name].values
+                counter = self.image.arrays[region.name]
+                whole = self._counters.setdefault(in_epoch(counter.whole_name, epoch), Counters())
+                return whole.values(counter.cells)
             case "forks":
                 return zeroed(self.image.compiled.fork_words)
             case "digests":

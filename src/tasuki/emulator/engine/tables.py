@@ -170,14 +170,17 @@ def lay_out(
     """
     words, ranks = array("Q", [0] * len(formats)), {}
     for number, form in enumerate(formats):
-        rows, ranks[form.name] = _rows(form, rows_of(tables[form.name], entries), words)
+        given = rows_of(tables[form.name], entries)
+        rows, ranks[form.name] = _rows(form, given, entries.of(form.name).orders or range(len(given)), words)
         default = entries.of(form.name).default or form.default
         miss = _data(form, RowCounters.NO_SLOT, [default], words, hit=False)
         words[number] = _append_table(form, rows, miss, words)
     return words, ranks
 
 
-def _rows(form: RowFormat, entries: Sequence[Entry], words: "array[int]") -> tuple[list[Row], bytes]:
+def _rows(
+    form: RowFormat, entries: Sequence[Entry], orders: Sequence[int], words: "array[int]"
+) -> tuple[list[Row], bytes]:
     rows, ranks = [], array("Q")
     for number, entry in enumerate(entries):
         numbers: list[int] = []
@@ -188,7 +191,7 @@ def _rows(form: RowFormat, entries: Sequence[Entry], words: "array[int]") -> tup
             if form.has_row_id:
                 data = form.with_row_id(data, state_id(entry.match, entry.priority, form.key_changes))
             rows.append(Row(*bounds, data))
-            ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | number)
+            ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | orders[number])
     return rows, ranks.tobytes()
 
 

@@ -14,6 +14,7 @@ from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.entries import Call, Entry, Match, Range
 from tasuki.p4.expressions import Field, Lookahead
 from tasuki.p4.program import (
+    SHARD_MARK,
     ByHit,
     Conditional,
     Header,
@@ -137,7 +138,7 @@ class _Writer:
             "type": "indirect_ws" if table.selector else "simple",
             "max_size": table.max_size,
             "with_counters": table.direct_counter is not None,
-            "direct_meters": table.direct_meter and table.direct_meter.name,
+            "direct_meters": table.direct_meter and _direct(table.direct_meter.name, table)["name"],
             "actions": list(ids),
             "action_ids": list(ids.values()),
             "next_tables": next_tables,
@@ -208,15 +209,17 @@ class _Writer:
         written: dict[str, list[Json]] = {"register": [], "counter": [], "meter": []}
         for name, array in sorted(self._program.arrays.items()):
             more = {"bitwidth": array.bits} if array.kind == "register" else {"is_direct": False}
+            more |= {} if array.first_cell is None else {"first_cell": array.first_cell}
             written[array.kind].append({"name": name, "size": array.size, **more})
         direct_meters = {}
         for table in self._tables:
             size = len(table.const_entries) or table.max_size  # what simple_switch takes for the table's
             binding = {"is_direct": True, "binding": table.name, "size": size}
             if table.direct_counter is not None:
-                written["counter"].append({"name": table.direct_counter, **binding})
+                written["counter"].append(_direct(table.direct_counter, table) | binding)
             if meter := table.direct_meter:
-                direct_meters[meter.name] = {"name": meter.name, "result_target": meter.target, **binding}
+                named = _direct(meter.name, table)
+                direct_meters[named["name"]] = {**named, "result_target": meter.target, **binding}
         written["meter"] = [
             m | {"type": "bytes", "rate_count": 2} for m in (*written["meter"], *direct_meters.values())
         ]
@@ -226,6 +229,12 @@ class _Writer:
 def _action(number: int, name: str, parameters: Iterable[Parameter], primitives: str) -> Json:
     declared = [{"name": each.name, "bitwidth": each.bits} for each in parameters]
     return {"id": number, "name": name, "runtime_data": declared, "primitives": as_json(f"[{primitives}]")}
+
+
+def _direct(name: str, table: Table) -> Json:
+    """Name a table's direct counter or meter. That of a shard takes the shard's number."""
+    _, mark, number = table.name.rpartition(SHARD_MARK)
+    return {"name": f"{name}{mark}{number}", "first_cell": 0} if mark else {"name": name}
 
 
 def _declare_headers(program: Program) -> Json:

@@ -1,6 +1,7 @@
 """Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
 
 from collections.abc import Container, Iterable, Mapping
+from dataclasses import replace
 from functools import partial
 
 from tasuki.errors import InputError, UnsupportedError
@@ -75,10 +76,16 @@ def load_program(
 def load_segment(document: Document) -> Program:
     """Read what the compiler wrote, just as it is. Its tables must stay those that it was placed with."""
     with Place("program"):
-        program, field_lists, _ = _read(decode(document, schema.Program), Settings(), Externs())
+        raw = decode(document, schema.Program)
+        program, field_lists, _ = _read(raw, Settings(), Externs())
     if field_lists:
         raise UnsupportedError("a segment cannot clone, resubmit or recirculate by itself")
-    return program
+    firsts = {
+        each.name: each.first_cell for each in (*raw.register_arrays, *raw.counter_arrays, *raw.meter_arrays)
+    }
+    return replace(
+        program, arrays={n: replace(each, first_cell=firsts[n]) for n, each in program.arrays.items()}
+    )
 
 
 def _read_source(text: bytes, settings: Settings) -> tuple[_Read, Externs, list[schema.Array]]:

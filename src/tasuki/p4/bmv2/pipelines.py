@@ -50,7 +50,9 @@ class PipelineReader:
             raise InputError("two actions have the same id")
         self._action_ids = {action.name: action.id for action in raw.actions}
         self._actions: dict[int, tuple[Action, int]] = {}
-        self._direct_counters = {array.binding: array.name for array in raw.counter_arrays if array.is_direct}
+        self._direct_counters = {
+            array.binding: array.direct_name for array in raw.counter_arrays if array.is_direct
+        }
         self._direct_meters = {array.name: array for array in raw.meter_arrays if array.is_direct}
 
     def read(self, raw: schema.Pipeline) -> Pipeline:
@@ -156,8 +158,8 @@ class PipelineReader:
     def _direct_meter(self, name: str | None) -> DirectMeter | None:
         if name is None:
             return None
-        target = self._scope.field(find(self._direct_meters, name, "direct meter").result_target)
-        return DirectMeter(name, writable(target, self._scope))
+        meter = find(self._direct_meters, name, "direct meter")
+        return DirectMeter(meter.direct_name, writable(self._scope.field(meter.result_target), self._scope))
 
     def _own_rows(
         self, raw: Sequence[schema.Entry], table: Table, actions: Mapping[int, Action]

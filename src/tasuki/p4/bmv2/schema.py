@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from tasuki.p4.limits import MAX_FIELD_BITS, MAX_KEYS, MAX_NAME_LENGTH, MAX_SIZE, MAX_STACK_SIZE
+from tasuki.p4.program import SHARD_MARK
 
 Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 Bits = Annotated[int, Meta(ge=0, le=MAX_FIELD_BITS)]
@@ -90,6 +91,13 @@ class Array(Struct):
     type: Name = "bytes"
     binding: Name | None = None
     result_target: tuple[Name, Name] | None = None
+    first_cell: Size | None = None
+    """Tasuki's own, for a shard. The direct counter or meter of a table's shard has 0."""
+
+    @property
+    def direct_name(self) -> str:
+        """All shards of a table have one direct counter, and BMv2 wants a name for each."""
+        return self.name if self.first_cell is None else self.name.rpartition(SHARD_MARK)[0] or self.name
 
 
 class Calculation(Struct):

@@ -1,6 +1,6 @@
 """Adds nodes round a pipeline, and replaces statements inside it."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from tasuki.p4.access import statements_in
@@ -23,6 +23,14 @@ class PipelineEditor:
 
     def finish(self, start: str | None) -> Pipeline:
         return Pipeline(start, in_program_order(start, self._nodes))
+
+    def finish_round(self, pipeline: Pipeline, replacements: Mapping[str, str | None]) -> Pipeline:
+        """Return a pipeline with the added nodes, in which some nodes give way to their replacements."""
+        nodes = {
+            name: leading_to(node, replacements) for name, node in {**pipeline.nodes, **self._nodes}.items()
+        }
+        start = pipeline.start and replacements.get(pipeline.start, pipeline.start)
+        return Pipeline(start, in_program_order(start, nodes))
 
     def add(self, node: Node) -> str:
         self._nodes[node.name] = node
@@ -79,6 +87,16 @@ def replaced(body: Iterable[Statement], rule: Rule) -> tuple[Statement, ...]:
         else:
             statements += rule(statement)
     return tuple(statements)
+
+
+def leading_to(node: Node, replacements: Mapping[str, str | None]) -> Node:
+    """Return a node with some of its successors replaced."""
+    if replacements.keys().isdisjoint(node.successors):
+        return node
+    targets = {name: name and replacements.get(name, name) for name in node.successors}
+    if isinstance(node, Conditional):
+        return replace(node, true_next=targets[node.true_next], false_next=targets[node.false_next])
+    return replace(node, next=redirected(node, targets))
 
 
 def redirected(table: Table, targets: dict[str | None, str | None]) -> str | ByHit | ByAction | None:

@@ -4,6 +4,7 @@ Each proof rests on one rule of the switches: the program's own tables and array
 So an array lies in one stage of one switch, a table in one switch, and all tables that use an array in its
 switch. Nothing else counts. Chains can be broken, keyless tables merged, and what Tasuki adds for meters or
 clones could be made in another way. And a proof must hold against every model that the fabric has.
+A program that has shards has only the proof in `split/shard_refusals.py`.
 """
 
 from collections import defaultdict

@@ -1,0 +1,35 @@
+"""Cuts the tables and arrays that no switch can hold into shards. No I/O. See docs/shards.md.
+
+```
+sharding     what is cut, and into how many shards of which size
+choosing     the sharding that a program needs on some models of switch
+tables       a table becomes a row of shards, of which the first that hits wins
+arrays       an array becomes slices, of which the index picks one
+outlining    an action's statements become tables of their own, which may lie on other switches
+rewriting    all three, for a program
+placement    which shard has which row
+dividing     a file's entries, or a log's changes, by shard
+```
+
+Only segments, their banks and their feeds have shards. All that is stored or shown has the whole table.
+"""
+
+from tasuki.shards.choosing import MOST_SHARDS, choose_sharding
+from tasuki.shards.dividing import Divider, sharded_entries, sharded_presets
+from tasuki.shards.rewriting import sharded_program
+from tasuki.shards.sharding import UNSHARDED, ArrayShards, Sharding, Slice, TableShards, shard_name
+
+__all__ = [
+    "MOST_SHARDS",
+    "UNSHARDED",
+    "ArrayShards",
+    "Divider",
+    "Sharding",
+    "Slice",
+    "TableShards",
+    "choose_sharding",
+    "shard_name",
+    "sharded_entries",
+    "sharded_presets",
+    "sharded_program",
+]

@@ -1,0 +1,154 @@
+"""Decides what a program needs cut, on the models of switch that it may use.
+
+Only what none of the models can hold is cut. Shards are as few as the usual model allows, since each that
+takes a switch to itself costs hops. What cannot be cut is left whole, for the splitter to refuse.
+"""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from math import isqrt
+
+from tasuki import p4
+from tasuki.fabric import SwitchModel
+from tasuki.fabric.cost import array_need, table_blocks
+from tasuki.p4.metering.rates import rates_table_of
+from tasuki.shards.sharding import UNSHARDED, ArrayShards, Sharding, TableShards
+
+MOST_SHARDS = 256
+"""Of one table or array."""
+_SPARE_DEVIATIONS = 6
+"""With so many standard deviations of room beyond its share, a shard of hashed keys is all but never full."""
+
+
+def choose_sharding(
+    program: p4.Program,
+    usual: SwitchModel,
+    larger: Sequence[SwitchModel] = (),
+    *,
+    earlier: Sharding = UNSHARDED,
+    registers: Mapping[str, ArrayShards] | None = None,
+) -> Sharding:
+    """Cut for the `usual` model. A table keeps its `earlier` shards, and so their hosts, if they still do.
+
+    `registers` says how each register that has cells to keep is cut now, if only into one slice.
+    """
+    models, fixed = (usual, *larger), uncuttable(program)
+    tables = {}
+    for name, table in program.tables().items():
+        if name in fixed or any(_holds_table(model, table, program) for model in models):
+            continue
+        if shards := _table_shards(table, program, usual, earlier.tables.get(name)):
+            tables[name] = shards
+    arrays: dict[str, ArrayShards] = {}
+    were_cut = any(each.count > 1 for each in (registers or {}).values())
+    needs_slices = were_cut or any(_most_cells(each, usual) < each.size for each in program.arrays.values())
+    for users, used in _tied_together(program) if needs_slices else ():
+        cuttable = [array for array in used if array.name not in fixed]
+        lengths = _slice_lengths(cuttable, models, registers or {})
+        if not users:  # The limit on its cells that are kept is lower still.
+            lengths = {name: n for name, n in lengths.items() if program.arrays[name].size <= n * MOST_SHARDS}
+        is_spread = not _share_a_switch([t for t in users if t.name not in tables], used, program, usual)
+        arrays |= {name: ArrayShards(program.arrays[name].size, n, is_spread) for name, n in lengths.items()}
+    return Sharding(tables, dict(sorted(arrays.items())))
+
+
+def uncuttable(program: p4.Program) -> set[str]:
+    """Name what a switch knows by its name, what the parser uses, and what has a shard's name taken."""
+    tables, names = program.tables(), set(p4.FAN_OUT_TABLES)
+    for rates in filter(None, map(rates_table_of, tables.values())):
+        names |= {rates, p4.BUCKETS_PREFIX + rates.removeprefix(p4.RATES_PREFIX)}
+    for state in program.parser.states.values():
+        names.update(array for step in state.steps if (array := getattr(step, "array", None)))
+    return names | {name.rpartition(p4.SHARD_MARK)[0] for name in (*tables, *program.arrays)}
+
+
+def _most_that_fit(size: int, fits: Callable[[int], bool]) -> int:
+    return bisect_left(range(1, size + 1), True, key=lambda count: not fits(count))
+
+
+# Tables
+
+
+def _holds_table(model: SwitchModel, table: p4.Table, program: p4.Program) -> bool:
+    sram_blocks, tcam_blocks = table_blocks(table, program)
+    return (
+        sram_blocks <= model.stages * model.sram_blocks_per_stage
+        and tcam_blocks <= model.stages * model.tcam_blocks_per_stage
+    )
+
+
+def _table_shards(
+    table: p4.Table, program: p4.Program, model: SwitchModel, earlier: TableShards | None
+) -> TableShards | None:
+    most_rows = _most_that_fit(
+        table.max_size, lambda n: _holds_table(model, replace(table, max_size=n), program)
+    )
+    if not most_rows:
+        return None
+    if (
+        earlier
+        and earlier.rows_each <= most_rows
+        and -(-table.max_size // earlier.rows_each) == earlier.count
+    ):
+        return earlier
+    count = -(-table.max_size // most_rows)
+    share = -(-table.max_size // count)
+    return TableShards(count, min(most_rows, share + _SPARE_DEVIATIONS * isqrt(share)))
+
+
+# Arrays
+
+
+def _tied_together(program: p4.Program) -> Iterator[tuple[list[p4.Table], list[p4.Array]]]:
+    """Yield the sets of tables and arrays that must lie on one switch, while no array is spread."""
+    sets: list[tuple[list[p4.Table], set[str]]] = []
+    for table in program.tables().values() if program.arrays else ():
+        if names := p4.arrays(table) & program.arrays.keys():
+            joined = [each for each in sets if each[1] & names]
+            sets = [each for each in sets if not each[1] & names]
+            users = [table, *(user for others, _ in joined for user in others)]
+            sets.append((users, names.union(*(used for _, used in joined))))
+    unused = program.arrays.keys() - {name for _, names in sets for name in names}
+    sets += [
+        ([], {name}) for name in unused if program.arrays[name].kind == "register"
+    ]  # It keeps its cells.
+    for users, names in sets:
+        yield users, [program.arrays[name] for name in sorted(names)]
+
+
+def _most_cells(array: p4.Array, model: SwitchModel) -> int:
+    most_blocks = model.sram_blocks_per_stage
+    return _most_that_fit(array.size, lambda n: array_need(replace(array, size=n)).sram_blocks <= most_blocks)
+
+
+def _slice_lengths(
+    arrays: Sequence[p4.Array], models: Sequence[SwitchModel], registers: Mapping[str, ArrayShards]
+) -> dict[str, int]:
+    """Arrays of one size are often used with one index. They are cut alike, so that slices can pair up.
+
+    A cell cannot move to another slice, so a register keeps the length of its slices if they still fit.
+    """
+    lengths = {}
+    for array in arrays:
+        longest, before = max(_most_cells(array, model) for model in models), registers.get(array.name)
+        if before and before.count > 1 and before.cells_each <= longest:
+            length = before.cells_each
+        elif longest < array.size:
+            length = min(_most_cells(other, models[0]) for other in arrays if other.size == array.size)
+            length = max(length, before.size) if before and before.size <= longest else length
+        else:
+            continue
+        if 0 < length < array.size:
+            lengths[array.name] = length
+    return lengths
+
+
+def _share_a_switch(
+    tables: Sequence[p4.Table], arrays: Sequence[p4.Array], program: p4.Program, model: SwitchModel
+) -> bool:
+    """Say whether a switch has a stage for each slice, and beside those enough for the tables."""
+    blocks = [array_need(array).sram_blocks for array in arrays]
+    large = [each for each in blocks if each > model.sram_blocks_per_stage]
+    rest = sum(blocks) - sum(large) + sum(table_blocks(table, program)[0] for table in tables)
+    return sum(-(-each // max(1, model.sram_blocks_per_stage)) for each in (*large, rest)) <= model.stages

@@ -1,0 +1,83 @@
+"""What is cut into shards, and how. A build stores this."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from tasuki.p4 import SHARD_MARK
+
+
+def shard_name(whole: str, number: int) -> str:
+    return f"{whole}{SHARD_MARK}{number}"
+
+
+class Slice(NamedTuple):
+    """A shard of an array, or one that is not cut. Its cells last through edits under this name."""
+
+    array: str
+    first_cell: int
+
+
+@dataclass(frozen=True, slots=True)
+class TableShards:
+    """So many shards, each with room for `rows_each`."""
+
+    count: int
+    rows_each: int
+
+
+@dataclass(frozen=True, slots=True)
+class ArrayShards:
+    """An array of `size` cells, in slices of `cells_each`. The last may be shorter.
+
+    The slices lie in the stages of one switch, unless the array `is_spread` over several.
+    """
+
+    size: int
+    cells_each: int
+    is_spread: bool = False
+
+    @property
+    def count(self) -> int:
+        return -(-self.size // self.cells_each)
+
+    @property
+    def slices(self) -> list[range]:
+        starts = range(0, self.size, self.cells_each)
+        return [range(start, min(start + self.cells_each, self.size)) for start in starts]
+
+
+@dataclass(frozen=True, slots=True)
+class Sharding:
+    """By the names in the source. It is false if nothing is cut."""
+
+    tables: Mapping[str, TableShards] = field(default_factory=dict)
+    arrays: Mapping[str, ArrayShards] = field(default_factory=dict)
+
+    def __bool__(self) -> bool:
+        return bool(self.tables or self.arrays)
+
+    def whole_name(self, name: str) -> str:
+        """Return the source's name for a table or an array of a segment."""
+        whole = name.rpartition(SHARD_MARK)[0]
+        return whole if whole in self.tables or whole in self.arrays else name
+
+    def slice_of(self, name: str) -> Slice:
+        """Say which part of a source's array one of a segment's is. One that is not cut is all of it."""
+        whole, _, number = name.rpartition(SHARD_MARK)
+        return (
+            Slice(whole, int(number) * self.arrays[whole].cells_each)
+            if whole in self.arrays
+            else Slice(name, 0)
+        )
+
+    def slices_with(self, array: str, cells: range) -> Iterator[tuple[Slice, range]]:
+        """Yield each slice that has any of some cells, and the indexes that they have in it."""
+        for own in self.arrays[array].slices if array in self.arrays else [range(cells.stop)]:
+            if shared := range(
+                max(own.start, cells.start) - own.start, min(own.stop, cells.stop) - own.start
+            ):
+                yield Slice(array, own.start), shared
+
+
+UNSHARDED = Sharding()

@@ -1,0 +1,83 @@
+"""A lineage's log as the switches of a sharded build need it. It is never stored.
+
+Each record becomes one of the same revision, in which a sharded table's changes are by shard. A row that
+moves leaves one shard and joins the next in one revision, so every packet finds it in exactly one. Which
+shard has a row depends only on the table's rows at that revision, so a new leader derives what its hosts were
+fed.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
+
+from tasuki.entries import Catalog, Change, Kind, Space
+from tasuki.entries.items import decode_changes, encode
+from tasuki.entries.rows import Steps
+from tasuki.forwarding.feeds import Record
+from tasuki.shards import Divider, TableShards, shard_name
+from tasuki.writes.log import Log
+
+
+@dataclass(slots=True, kw_only=True, eq=False)
+class ShardedLog(Log):
+    """It has all of its `source` up to revision `end`. `catalog` names a blob with the source's base."""
+
+    source: Log
+    tables: Mapping[str, TableShards]
+    catalog: str
+    end: int = 0
+    is_dividing: bool = False
+    _dividers: dict[str, Divider] = field(default_factory=dict)
+
+    @property
+    def is_empty(self) -> bool:
+        return self.source.is_empty
+
+    @property
+    def has_its_base(self) -> bool:
+        return bool(self._dividers)
+
+    def is_worth_compacting(self, floor: int) -> bool:
+        return self.floor < self.source.floor <= floor
+
+    def take_base(self, catalog: Catalog) -> None:
+        for name, shards in self.tables.items():
+            base = catalog.base.get(Space(Kind.ROW, name), {})
+            self._dividers[name] = Divider(catalog.schema.tables[name], shards, base)
+
+    def divide(self, through: int) -> Steps[list[Record]]:
+        """Return the records that `extend` needs next. The source must not be compacted beyond the last."""
+        # Compaction replaces the list, and other records are only appended.
+        records, divided = self.source.records, []
+        for index in range(self.source.count_through(self.end), self.source.count_through(through)):
+            changes: dict[Space, bytes] = {}
+            for space, encoded in records[index].changes.items():
+                if space.name not in self.tables or space.kind not in (Kind.ROW, Kind.DEFAULT):
+                    changes[space] = encoded
+                elif space.kind is Kind.DEFAULT:
+                    changes[_in_shard(space, self.tables[space.name].count - 1)] = encoded
+                else:
+                    earlier = partial(_changes_to, space, records, index)
+                    by_shard = yield from self._dividers[space.name].divide(decode_changes(encoded), earlier)
+                    changes |= {_in_shard(space, number): encode(own) for number, own in by_shard.items()}
+            divided.append(Record(records[index].revision, changes))
+        return divided
+
+    def extend(self, records: Sequence[Record], through: int) -> None:
+        if not self.end:
+            self.floor = self.source.floor
+        self.end = through
+        for record in records:
+            self.append(record)
+
+
+def _in_shard(space: Space, number: int) -> Space:
+    return Space(space.kind, shard_name(space.name, number))
+
+
+def _changes_to(space: Space, records: Sequence[Record], count: int) -> Iterator[Change]:
+    """Yield what the first so many records do to a space."""
+    for record in islice(records, count):
+        if space in record.changes:
+            yield from decode_changes(record.changes[space])

@@ -1,0 +1,111 @@
+"""Shards hold any rows that their table could, and the first that has a matching row has the winner."""
+
+from random import Random
+
+import pytest
+
+from tasuki import p4
+from tasuki.entries import Catalog, Change, Contents, Kind, Schema, Space, View, items
+from tasuki.shards import Sharding, TableShards, shard_name, sharded_entries
+from tasuki.shards.placement import Order
+from tasuki.writes.log import Log, compact, record_of
+from tasuki.writes.sharded import ShardedLog
+from tests.support.merging import finish
+
+SHARDS = TableShards(4, 10)
+ROWS = Space(Kind.ROW, "t")
+BITS = 4
+
+
+def signature(kind: str) -> p4.TableSignature:
+    keys = p4.KeySignature("vpc", "exact", BITS), p4.KeySignature("key", kind, BITS)
+    return p4.TableSignature("t", keys, {}, 40, kind in ("ternary", "range"), False, False, False)
+
+
+def draw_key(table: p4.TableSignature, random: Random, vpcs: int) -> bytes:
+    ones, (first, second) = (1 << BITS) - 1, (random.getrandbits(BITS) for _ in range(2))
+    masks = {"exact": ones, "lpm": ones & -1 << second % (BITS + 1), "ternary": second}
+    mask = masks.get(table.keys[1].kind)
+    match = p4.Range(*sorted((first, second))) if mask is None else p4.Masked(first & mask, mask)
+    return items.row_key(
+        (p4.Masked(random.randrange(vpcs), ones), match), random.randrange(3) * table.has_priorities
+    )
+
+
+def value(order: int, mark: int) -> bytes:
+    return items.value_of(order, items.encode_body(items.Body((), (("show", (mark,)),))))
+
+
+def as_entries(table: p4.TableSignature, rows: dict[bytes, bytes]) -> p4.Entries:
+    return View(Schema({"t": table}), Contents({ROWS: rows})).entries(["t"])
+
+
+def divided_afresh(table: p4.TableSignature, rows: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
+    """Return the rows as the compiler would give them to the shards' banks."""
+    banks = sharded_entries(as_entries(table, rows), {"t": table}, Sharding({"t": SHARDS}))
+    shards = (banks.of(shard_name("t", number)).rows for number in range(SHARDS.count))
+    return [{(key := items.row_key(row.match, row.priority)): rows[key] for row in own} for own in shards]
+
+
+def feed(shards: list[dict[bytes, bytes]], log: ShardedLog, through: int) -> None:
+    log.extend(records := finish(log.divide(through)), through)
+    for record in records:
+        for space, encoded in record.changes.items():
+            held = shards[int(space.name.removeprefix("t#"))]
+            for change in items.decode_changes(encoded):
+                assert change.is_new == (held.pop(change.key, None) is None)
+                held.update({change.key: change.value} if change.value else {})
+
+
+def new_log(table: p4.TableSignature, source: Log, base: dict[bytes, bytes]) -> ShardedLog:
+    log = ShardedLog(source=source, tables={"t": SHARDS}, catalog="")
+    log.take_base(Catalog(Schema({"t": table}), {ROWS: base}))
+    return log
+
+
+def first_hit(tables: list[p4.Entries], key: tuple[int, int]) -> p4.Entry | None:
+    rows = (row for each in tables for row in each.of("t").rows)
+    return next((row for row in rows if all(m.matches(k) for m, k in zip(row.match, key, strict=True))), None)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("kind", ["exact", "lpm", "ternary", "range"])
+def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(kind, seed):
+    table, random = signature(kind), Random(seed)
+    vpcs = [1, 3, 16][seed % 3]
+    keys = dict.fromkeys(draw_key(table, random, vpcs) for _ in range(random.choice([0, 8, 40])))
+    ranked = as_entries(table, {key: value(n, n) for n, key in enumerate(keys)}).of("t").rows
+    base = {items.row_key(row.match, row.priority): value(n, n) for n, row in enumerate(ranked)}
+    rows, source = dict(base), Log()
+    shards, log = divided_afresh(table, base), new_log(table, source, base)
+    for revision in range(1, 40):
+        changes = []
+        for place in range(random.randint(1, 8)):
+            key = draw_key(table, random, vpcs)
+            if rows and (random.random() < 0.25 or len(rows) == table.max_size):
+                del rows[key := random.choice(sorted(rows))]
+                changes.append(Change(key, None))
+            else:
+                order = items.order_in(rows[key]) if key in rows else revision << items.ORDER_BITS | place
+                changes.append(Change(key, value(order, random.getrandbits(30)), key not in rows))
+                rows[key] = changes[-1].value
+        source.append(record_of(revision, {ROWS: changes}))
+        feed(shards, log, revision)
+        assert shards == divided_afresh(table, rows)
+        assert max(map(len, shards)) <= SHARDS.rows_each
+        whole, in_a_row = [as_entries(table, rows)], [as_entries(table, each) for each in shards]
+        for key in ((random.randrange(vpcs), random.getrandbits(BITS)) for _ in range(8)):
+            assert first_hit(in_a_row, key) == first_hit(whole, key)
+        if revision % 7 == 0:
+            source.replace(revision - 2, compact(source.through(revision - 2)))
+            feed(of_a_new_leader := divided_afresh(table, base), new_log(table, source, base), revision)
+            assert of_a_new_leader == shards
+
+
+def test_a_table_fills_up_even_if_all_its_keys_have_one_home():
+    table, source = signature("exact"), Log()
+    keys = (items.row_key((p4.Masked(n >> BITS, 15), p4.Masked(n & 15, 15)), 0) for n in range(256))
+    colliding = [key for key in keys if Order(table, SHARDS).home(key) == 2][: table.max_size]
+    source.append(record_of(1, {ROWS: [Change(key, value(0, 0), is_new=True) for key in colliding]}))
+    feed(shards := [{} for _ in range(SHARDS.count)], new_log(table, source, {}), 1)
+    assert list(map(len, shards)) == [SHARDS.rows_each] * SHARDS.count

@@ -1,0 +1,67 @@
+"""The splitter cuts what no switch can hold, and only that. The segments do what the program does."""
+
+import time
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.compiler.split_fuzz import Run, compare
+from tasuki import p4
+from tasuki.fabric import Refusal
+from tasuki.shards import MOST_SHARDS, TableShards
+from tasuki.split import Limits, split
+from tasuki.workload import RMT
+from tests.support.chains import differences
+from tests.support.programs.oversized import (
+    ROWS_ON_A_SWITCH,
+    TINY,
+    counting_program,
+    frame,
+    lookup_program,
+)
+from tests.support.simple_switch import needs_simple_switch
+
+LIMITS = Limits(TINY, 46)
+
+
+def split_for(program, limits=LIMITS, **options):
+    return split(program, limits, time_limit_s=0.05, clock=time.process_time, **options)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("source", ["ordinary", "strange"])
+def test_programs_survive_any_shards_and_cuts(source, seed):
+    verdict, detail = compare(Run(source, seed), interpreter_only=True, shards=True)
+    assert verdict in ("agrees in the interpreter", "refused"), detail
+
+
+@needs_simple_switch
+def test_shards_run_on_a_stock_simple_switch():
+    assert compare(Run("ordinary", 1), interpreter_only=False, shards=True)[0] == "agrees on simple_switch"
+
+
+def test_a_table_is_cut_only_if_no_model_holds_it():
+    assert not split_for(lookup_program(ROWS_ON_A_SWITCH)).sharding
+    assert not split_for(lookup_program(130), replace(LIMITS, larger=(RMT,))).sharding
+    assert split_for(lookup_program(130)).sharding.tables == {"big": TableShards(2, ROWS_ON_A_SWITCH)}
+
+
+def test_a_table_that_grows_within_its_shards_keeps_its_segments():
+    before = split_for(lookup_program(140))
+    assert split_for(lookup_program(150), previous=before).segments == before.segments
+
+
+@pytest.mark.parametrize("solver", ["default", "plain"])
+def test_a_register_that_is_read_and_written_spreads_over_several_switches(solver):
+    program = counting_program(40_000)
+    found = split_for(program, solver=solver)
+    assert sum(bool(segment.registers) for segment in found.segments) > 1
+    packets = [(1, frame(cell)) for cell in (0, 4095, 4096, 39_999, 40_000, 4096, 39_999)]
+    assert not differences(program, found, p4.Entries(), packets)
+
+
+def test_a_table_that_would_need_too_many_shards_is_refused():
+    refusal = split_for(lookup_program(ROWS_ON_A_SWITCH * MOST_SHARDS + 1))
+    assert isinstance(refusal, Refusal)
+    assert (refusal.reasons[0].subjects, refusal.reasons[0].proven) == (("big",), False)
+    assert f"{MOST_SHARDS} shards" in refusal.reasons[0].message
