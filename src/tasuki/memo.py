@@ -70,6 +70,16 @@ def recall(
     return result
 
 
+@contextmanager
+def without_memo() -> Iterator[None]:
+    """For work that would only displace what is worth keeping."""
+    token = _in_use.set(None)
+    try:
+        yield
+    finally:
+        _in_use.reset(token)
+
+
 class Memos:
     """One process's memos. Past `most_bytes`, those that were used longest ago are dropped."""
 

@@ -17,7 +17,7 @@ from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding.pages import RegisterCopy
-from tasuki.memo import recall
+from tasuki.memo import recall, without_memo
 from tasuki.p4 import (
     FAN_OUT_TABLES,
     MEMORY_FOR_A_BYTE_OF_CODE,
@@ -227,6 +227,7 @@ def _split(
         improve=job.improve,
         try_segment=targets.compile,
         sharding=sharding_for(program, job.limits, None if job.improve else previous, registers),
+        renames_array_users=True,
     )
 
 
@@ -274,7 +275,8 @@ class _Targets:
             trial.loaded = trial.loaded or self._compiled.get(text)
             if (_program_digest(text), digest(bank)) not in self._known_to_load:
                 program, target = trial.loaded = trial.loaded or self.compile(segment, load_segment(text))
-                target.load_bank(load_entries(bank, program))
+                with without_memo():  # A bank spells its rows otherwise than the file does.
+                    target.load_bank(load_entries(bank, program))
 
 
 def _trial_bytes(segment: Segment) -> int:

@@ -6,7 +6,7 @@ whole story.
 """
 
 from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
-from tasuki.split.naming import stable_names
+from tasuki.split.naming import names_of_array_users, stable_names
 from tasuki.split.optional import split_with_what_fits, tables_left_out
 from tasuki.split.result import (
     ALL_PASSES,
@@ -36,6 +36,7 @@ __all__ = [
     "Solver",
     "Split",
     "dependency_graph",
+    "names_of_array_users",
     "segment_entries",
     "sharding_for",
     "split",

@@ -7,6 +7,7 @@ carries the fabric's jumbo frames, that is taken.
 
 import gc
 import math
+import re
 import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -23,6 +24,7 @@ from tasuki.shards import UNSHARDED, ArrayShards, Sharding, choose_sharding, sha
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
+from tasuki.split.naming import names_of_array_users, with_names
 from tasuki.split.packaging import compiled_split, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
@@ -49,6 +51,7 @@ _MOST_TABLES_SEARCHED_TWICE = 250
 _SHARE_WITH_PARKING = 0.55
 
 _LONGEST_MESSAGE = 500
+_NUMBER_OF_A_LOCAL = re.compile(rb'("scalars","[^".]+)_\d+(?=")')
 
 T = TypeVar("T")
 _Segments = tuple[tuple[int, ...], ...]
@@ -87,12 +90,15 @@ def split(
     passes: Collection[Pass] = ALL_PASSES,
     try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
     sharding: Sharding | None = None,
+    renames_array_users: bool = False,
 ) -> Split | Refusal:
     """A chain of segments that does what the program does, or why none was found.
 
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
     What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does.
+    A split that will be edited `renames_array_users`, so that p4c's line numbers change no segment. A plan
+    does not, so that its reader finds each use of an array under the source's name.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
@@ -103,7 +109,8 @@ def split(
     if sharding and (refusal := refuse_by_size(program, sharding, limits)):
         return refusal
     sharded = sharded_program(program, sharding)
-    found = _split(sharded, judge, time_limit_s, clock, seed, previous, improve, solver, passes)
+    names = names_of_array_users(program) if renames_array_users and not sharding.arrays else {}
+    found = _split(sharded, names, judge, time_limit_s, clock, seed, previous, improve, solver, passes)
     if isinstance(found, Refusal):
         return of_the_source(found, sharding) if sharding else found
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
@@ -166,6 +173,7 @@ class _Judge:
 
 def _split(
     program: p4.Program,
+    new_names: dict[str, str],
     judge: _Judge,
     time_limit_s: float,
     clock: Callable[[], float],
@@ -180,6 +188,7 @@ def _split(
         return refusal
     if whole := _unsplit(program, limits, previous):
         return judge.loaded(whole, replays_the_parser=False)
+    program = with_names(program, new_names)
     with _collector_paused():
         if solver == "plain":
             return judge.decide(_propose_plainly(program, limits))
@@ -448,7 +457,9 @@ def _overflows(program: p4.Program, model: SwitchModel) -> bool:
 
 def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
     tables = (msgspec.structs.replace(unit.table, next=None, source="") for unit in abstraction.flow.units)
-    return {table.name: zlib.crc32(msgspec.json.encode(table)) for table in tables}
+    return {
+        table.name: zlib.crc32(_NUMBER_OF_A_LOCAL.sub(rb"\1", msgspec.json.encode(table))) for table in tables
+    }
 
 
 def _memo_of(previous: Split | None) -> _Memo:

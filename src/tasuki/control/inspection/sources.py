@@ -7,7 +7,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.control.leader import Leader
 from tasuki.rollout import Deployment, State, version_key
-from tasuki.split import CarriedValue, Split, stable_names, tables_left_out
+from tasuki.split import CarriedValue, Split, names_of_array_users, stable_names, tables_left_out
 
 _REPLICATION = {
     p4.MULTICAST_GROUPS: "multicast groups",
@@ -36,7 +36,7 @@ class SourceNames:
     def __init__(self, program: p4.Program) -> None:
         tables = program.tables()
         self.tables = [name for name, table in tables.items() if p4.signature_of(table, program).is_declared]
-        self.in_segments = stable_names(program)
+        self.in_segments = stable_names(program) | names_of_array_users(program)
         self._declared = frozenset(self.tables)
         self._labels = dict(_REPLICATION)
         uses: Counter[str] = Counter()

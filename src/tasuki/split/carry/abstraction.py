@@ -23,6 +23,7 @@ from tasuki.split.dataflow import (
     needed_operands,
     operand_uses,
 )
+from tasuki.split.naming import unnumbered
 from tasuki.split.result import Pass
 
 Node = Unit | list[Term]
@@ -169,7 +170,7 @@ class _Builder:
                 yield node.table.name if isinstance(node, Unit) else OUTPUT
                 continue
             latest = next((tables[number] for number in members(node[0].origins) if number in tables), "")
-            name = f"{node[0].label or node[0].kind} after {latest}"
+            name = f"{unnumbered(node[0].label) or node[0].kind} after {latest}"
             seen[name] += 1
             yield f"{name} #{seen[name]}"
 

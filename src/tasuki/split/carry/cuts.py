@@ -11,6 +11,7 @@ from tasuki.split.carry.coding import coding_of
 from tasuki.split.carry.layout import Layout, Planner
 from tasuki.split.carry.slots import best_matched
 from tasuki.split.dataflow import Demand, Term, Unit, Use
+from tasuki.split.naming import unnumbered
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,7 +87,7 @@ class _Cutter:
     def _layout(self, crossing: Iterable[Term], demand: Demand, k: int, later: Layout | None) -> Layout:
         passes = self._abstraction.passes
         # By name, so that a value keeps its place when an edit gives it another writer.
-        by_name = sorted(crossing, key=lambda term: (term.description, term.index))
+        by_name = sorted(crossing, key=lambda term: (unnumbered(term.description), term.index))
         values = [coding_of(term, demand, narrow="narrow" in passes) for term in by_name]
         matched = best_matched(self._flow, self._frame, values) if "park" in passes else None
         nodes = (self._abstraction.nodes[i] for i, first in self._first_segment.items() if first < k)

@@ -20,6 +20,7 @@ from tasuki.split.carry.samples import Samples, as_set
 from tasuki.split.carry.slots import best_matched, free_bits
 from tasuki.split.carry.witness import Witness
 from tasuki.split.dataflow import Dataflow, Demand, Term, Use
+from tasuki.split.naming import unnumbered
 from tasuki.split.result import Pass
 
 _Readers = tuple[int, ...]
@@ -114,6 +115,7 @@ class Pricing:
         else:
             by_bits = _partition({reader: use.bits for reader, use in wanted.items()})
             slices = {readers: bits.bit_count() for readers, bits in by_bits.items()}
+        name = unnumbered(point.description)
         writers = (self._writer[point],) if point in self._writer else ()
         for readers, bits in slices.items():
             by_sample = _partition({reader: samples[reader] for reader in readers})
@@ -121,7 +123,7 @@ class Pricing:
             if unpriced := tuple(reader for reader in readers if not samples[reader]):
                 by_sample[unpriced] = 0
             for some, in_samples in by_sample.items():
-                yield search.Value(point.description, bits, writers, some, in_samples)
+                yield search.Value(name, bits, writers, some, in_samples)
 
     def _occupying_values(self) -> Iterator[search.Value]:
         for field in self._points.frame.overwritable:

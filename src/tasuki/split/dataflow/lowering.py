@@ -15,7 +15,7 @@ from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.slices import Slices
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
-from tasuki.split.naming import with_stable_names
+from tasuki.split.naming import with_stable_names, with_stable_parser_locals
 from tasuki.split.parsing import (
     PARSED_BYTES,
     PREFIX,
@@ -30,6 +30,7 @@ from tasuki.split.parsing import (
 def lower(program: p4.Program) -> Dataflow:
     """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
     program = p4.counting_own_bytes(with_stable_names(p4.hiding_meters_clocks(program)))
+    program = with_stable_parser_locals(program)
     read_in_egress = p4.read_after_queueing(program)
     measures = p4.PACKET_LENGTH in read_in_egress
     program = noting_lengths(without_stacks(program)) if measures else without_stacks(program)

@@ -13,6 +13,7 @@ from tasuki import p4
 from tasuki.split.carry import Part
 from tasuki.split.dataflow import Dataflow, Term, Unit, all_bits, in_order, needed_operands
 from tasuki.split.emit.control import Arithmetic, Group, Item, When
+from tasuki.split.naming import unnumbered
 from tasuki.split.parsing import PREFIX
 
 LOCALS = f"{PREFIX}values"
@@ -42,7 +43,7 @@ class Scratch:
         self.headers: dict[str, p4.Header] = {}
 
     def field(self, label: str, bits: int) -> p4.Field:
-        name = f"{_NOT_A_LETTER.sub('', label.rpartition('.')[2]) or 'value'}_{len(self.fields)}"
+        name = f"{_NOT_A_LETTER.sub('', unnumbered(label).rpartition('.')[2]) or 'value'}_{len(self.fields)}"
         self.fields[name] = p4.FieldType(bits)
         return p4.Field(LOCALS, name)
 
