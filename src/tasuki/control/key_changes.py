@@ -16,6 +16,7 @@ from tasuki.entries import Schema, items
 from tasuki.entries.merging import Merged, Successors
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
+from tasuki.memo import recall
 from tasuki.p4.rekeying import KeyChange, KeyChanges, are_numbered_alike, decode_key_changes
 
 
@@ -142,5 +143,8 @@ def _direct_arrays(table: p4.Table) -> list[str]:
 
 
 def _has_direct_arrays(request: Request) -> bool:
-    program = msgspec.json.decode(request.program, type=_Program)
-    return any(each.is_direct for each in (*program.counter_arrays, *program.meter_arrays))
+    def look() -> bool:
+        program = msgspec.json.decode(request.program, type=_Program)
+        return any(each.is_direct for each in (*program.counter_arrays, *program.meter_arrays))
+
+    return recall("direct arrays", request.digest, (), look, size_bytes=0)

@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import msgspec
 
+from tasuki.memo import recall
 from tasuki.p4.digests import DigestEntry
-from tasuki.p4.faults import Document, Place, Value, decode
+from tasuki.p4.faults import Document, Place, Value, decode, encoded
 from tasuki.p4.metering.rates import MeterEntry
 
 Member = Value | list[Value]
@@ -98,8 +100,15 @@ class Settings:
 
 
 def read_settings(entries: Document | None) -> Settings:
+    if entries is None:
+        return Settings()
     with Place("entries"):
-        file = _File() if entries is None else decode(entries, _File)
+        text = encoded(entries)
+        return recall("settings", (), text, partial(_settings_in, text), size_bytes=len(text))
+
+
+def _settings_in(entries: bytes) -> Settings:
+    file = decode(entries, _File)
     value_sets: dict[str, list[Member]] = {}
     for entry in file.value_set_entries:
         value_sets.setdefault(entry.value_set, []).extend(entry.members)

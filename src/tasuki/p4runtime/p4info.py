@@ -7,6 +7,7 @@ import base64
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 from finsy.proto import p4i
 from google.protobuf import json_format, text_format
@@ -16,6 +17,7 @@ from tasuki import p4
 from tasuki.digests import digest
 from tasuki.entries import Schema
 from tasuki.errors import InputError
+from tasuki.memo import recall
 from tasuki.p4runtime.packets import MOST_FIELDS
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
@@ -33,6 +35,12 @@ _WORD = (1 << 32) - 1
 
 def read_p4info(text: str) -> p4i.P4Info:
     """Parse any of the forms that p4c writes. Fields of later versions are passed over."""
+    info = p4i.P4Info()
+    info.CopyFrom(recall("p4info", text, (), partial(_parsed, text), size_bytes=4 * len(text)))
+    return info
+
+
+def _parsed(text: str) -> p4i.P4Info:
     text = text.removeprefix("\N{BYTE ORDER MARK}").lstrip()
     try:
         if text.startswith(p4.BINARY_P4INFO_PREFIX):
