@@ -145,6 +145,7 @@ One that is *superseded in part* says at its top by what.
 - [What the simulator found](runs/what-the-simulator-found.md)
 - [Where an edit's time goes](runs/where-an-edits-time-goes.md)
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
+- [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 
 ## Bugs
 

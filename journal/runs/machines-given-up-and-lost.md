@@ -1,0 +1,15 @@
+# Machines that are given up, and lost
+
+`unshare -n python -m benchmarks.promises examples RECORD --machines --phases given-up lost --minutes 0.3 --pps 200 --gap-s 6`, at 8dc654d7, with seed 827871.
+One run, on three cores that two other clusters shared for its first half. **It does not pass.**
+
+These held: `one_version_each`, `live_means_live`, `reachable_means_live`, `writes_are_live`, `writes_last`, `packets_meet_the_entries`, `drops_are_counted` and `registers_keep_count`.
+
+| broken | what was seen |
+|---|---|
+| `edits_reach_what_they_can` | While a machine was cut off, one tenant waited 88 s for "its routes to be installed", until the cut healed. Another waited 73 s for two spines to drain. The leader committed only about every 6 s meanwhile. My guess is a repair that is laid and voided at each step. It was not traced. |
+| `several_failures_cost_a_second`, `woken_nodes_carry` | After the given-up machine returned, 900 packets were lost over 6 s. The check allows 0.3 s, as for a pause. Its switches were drained until its supervisor reported, 3.1 s after the healing. |
+| `buffering_ends` | Packets that were sent during the cut arrived up to 103 s late. |
+| `drops_have_true_reasons`, `overestimates_have_a_cause` | `no_path` was up to 25 above what the check allows, just after the return. `switch_failure` rose by thousands then, and was also too high during the cut. |
+| `changes_lose_nothing` | 29 packets, sent 1 to 3 s before the second machine was killed. |
+| `counts_keep_up`, `counts_are_shown`, `writes_end` | Counts were up to 12.5 s behind. Three readings were up to 6 s behind, and did not say so. Writes waited up to 6.3 s. |
