@@ -2,7 +2,9 @@
 
 After each step both must give the same rows to a read, and do the same with packets. For a long run:
 
-    python -m tests.p4runtime.one_switch --seed 7 --steps 5000
+    python -m tests.p4runtime.one_switch --seed 7 --steps 5000 [--shards]
+
+With --shards the switches are tiny, and edits cut the tables into two or three shards, or join them again.
 """
 
 import argparse
@@ -22,6 +24,7 @@ import grpc
 import pytest
 
 from tasuki import api
+from tasuki.workload import clos
 from tests.p4runtime.conftest import Switch
 from tests.p4runtime.entries_model import (
     FIRST_INSERTED,
@@ -38,10 +41,11 @@ from tests.p4runtime.entries_model import (
 )
 from tests.p4runtime.test_keeping import instances, submit
 from tests.p4runtime.test_replication import session
-from tests.support.cluster import running_rig
+from tests.support.cluster import FABRIC, running_rig
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set
 from tests.support.programs import samples
 from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, OLD_RULE, Shape, met_by
+from tests.support.programs.oversized import TINY
 from tests.support.waiting import PATIENCE_S, eventually
 
 CHOICES = {
@@ -56,15 +60,19 @@ CHOICES = {
     "has_second_key": (False, True),
     "has_offset": (False, True),
 }
+WIDE_PARAMETERS = (0, 6, 8, 8)
+"""With these, a tiny switch holds all rows of a table, four, or three."""
+SHARDS_FABRIC = clos(pods=3, racks=3, planes=2, spines=2, model=replace(TINY, stages=3, reprogram_ms=20))
 
 
 class Comparison:
-    def __init__(self, switch: Switch, random: Random) -> None:
+    def __init__(self, switch: Switch, random: Random, *, draws_shards: bool) -> None:
+        self._draws_shards = draws_shards
         self.switch, self.client, self.random = switch, switch.rig.client, random
         self.history: list[str] = []
         self._numbers = itertools.count(FIRST_INSERTED)
         self._repeatable: tuple[dict, str, dict] | None = None
-        first = self._draw_version(Shape())
+        first = self._draw_version(Shape(wide_parameters=WIDE_PARAMETERS[-1] * draws_shards))
         self.model = Model(first, first)
         switch.deploy(**self._keys_of(first))
         first.tables = copy.deepcopy(first.file)
@@ -252,9 +260,10 @@ class Comparison:
 
     def _draw_shape(self) -> Shape:
         changed = self.random.sample(list(CHOICES), self.random.randrange(4))
-        return replace(
-            self.model.latest.shape, **{name: self.random.choice(CHOICES[name]) for name in changed}
-        )
+        drawn = {name: self.random.choice(CHOICES[name]) for name in changed}
+        if self._draws_shards and self.random.random() < 0.3:
+            drawn["wide_parameters"] = self.random.choice(WIDE_PARAMETERS)
+        return replace(self.model.latest.shape, **drawn)
 
     def _draw_version(self, shape: Shape) -> Version:
         random = self.random
@@ -314,23 +323,26 @@ class Comparison:
 
 
 @contextmanager
-def comparison(rig, seed: int) -> Iterator[Comparison]:
+def comparison(rig, seed: int, *, draws_shards: bool = False) -> Iterator[Comparison]:
     with ExitStack() as stack:
         host = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         host.bind(("127.0.0.1", 0))
         host.settimeout(PATIENCE_S)
-        yield Comparison(Switch(rig, "switch", rig.vni(), host, stack), Random(seed))
+        yield Comparison(
+            Switch(rig, "switch", rig.vni(), host, stack), Random(seed), draws_shards=draws_shards
+        )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=1000)
+    parser.add_argument("--shards", action="store_true")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,
-        running_rig(Path(folder)) as rig,
-        comparison(rig, options.seed) as both,
+        running_rig(Path(folder), fabric=SHARDS_FABRIC if options.shards else FABRIC) as rig,
+        comparison(rig, options.seed, draws_shards=options.shards) as both,
     ):
         both.run(options.steps, with_faults=True)
     print(f"The cluster and the model agree after each of {options.steps} steps.")

@@ -24,7 +24,8 @@ class Shape:
     A frame's `b` asks for a clone to session 1, from ingress or egress, if the program has it in `clones`.
     Each of the `idle_tables`, which lie between the two, takes a stage, and so they have the program split.
     Both tables' key `a` has `key_bits`. Routes may have a second, ternary key `b`, and a second parameter,
-    whose value is added to the first.
+    whose value is added to the first. An action that no row uses has `wide_parameters`, which make both
+    tables too large for a tiny switch.
     """
 
     has_const_routes: bool = False
@@ -37,6 +38,7 @@ class Shape:
     value_bits: int = 16
     has_second_key: bool = False
     has_offset: bool = False
+    wide_parameters: int = 0
 
     def program(self) -> dict:
         value = (p4.Parameter("value", self.value_bits),)
@@ -56,10 +58,12 @@ class Shape:
         names = [*(f"idle{n}" for n in range(self.idle_tables)), "rules" if self.rules_size else "leave"]
         note, key = p4.Action("note", value, (Assign(SUM, Param(0)),)), p4.Key("sum", SUM, "exact")
         idle = [p4.Table(name, (key,), (note,), None, then, 2) for name, then in itertools.pairwise(names)]
+        parameters = tuple(p4.Parameter(f"unused{n}", 16_000) for n in range(self.wide_parameters))
+        unused = [p4.Action("unused", parameters)] * bool(parameters)
         routes = p4.Table(
             "routes",
             (p4.Key("a", a, "exact", self.route_mask), *[p4.Key("b", B, "ternary")] * self.has_second_key),
-            (routing,),
+            (routing, *unused),
             None,
             names[0],
             max_size=8,
@@ -68,7 +72,7 @@ class Shape:
         actions = [p4.Action("rule", value, (Assign(SUM, Param(0)),))]
         actions += [p4.Action("old_rule", (), (Assign(SUM, Const(OLD_RULE)),))] * self.has_old_rule
         rules = p4.Table(
-            "rules", (p4.Key("a", a, "ternary"),), tuple(actions), None, "leave", self.rules_size
+            "rules", (p4.Key("a", a, "ternary"),), (*actions, *unused), None, "leave", self.rules_size
         )
         leave: list[p4.Statement] = [Assign(p4.EGRESS_SPEC, Const(2))]
         egress: list[p4.Statement] = [Assign(samples.S, RID), Assign(SESSION, Const(1))]
