@@ -3,15 +3,20 @@
 That is right because of where rows are (see `placement`): of all that a packet matches, the winner is in the
 earliest shard. So no rank crosses a link, and a row that would lose is never hit, counted or metered.
 Only the last shard has the table's default action.
+
+An action notes that the row is *found*, which also says what follows the table, and each shard tests that.
+Were each shard to lead to the next on a miss, the compiler would carry an outcome for every shard so far.
 """
 
 from dataclasses import replace
 
 from tasuki import p4
 from tasuki.p4.program import ADDED_PREFIX
-from tasuki.p4.replication.editing import PipelineEditor, redirected
+from tasuki.p4.replication.editing import PipelineEditor
 from tasuki.shards.outlining import Scratch
 from tasuki.shards.sharding import TableShards, shard_name
+
+_NO_ACTION = f"{ADDED_PREFIX}no_action"
 
 
 def passing_on(shards: TableShards) -> p4.Call:
@@ -24,15 +29,36 @@ def passing_on(shards: TableShards) -> p4.Call:
 
 def add_shards(editor: PipelineEditor, table: p4.Table, shards: TableShards, scratch: Scratch) -> str:
     """Add the shards that stand for a table, and return the first."""
-    following = editor.add(_shard(table, shards, shards.count - 1))
+    names = [action.name for action in table.actions]
+    is_by_hit = isinstance(table.next, p4.ByHit)
+    onward = {name: table.next_after(name, hit=True) for name in names}
+    actions, default = table.actions, passing_on(shards)
+    if table.selector:
+        # A row whose group is empty runs the program's default action, and no other row may be tried.
+        # So here the shard's bank gives the default action that passes a packet on.
+        default = table.default or p4.Call(_NO_ACTION)
+        if not table.default:
+            actions, onward[_NO_ACTION] = (*actions, p4.Action(_NO_ACTION)), table.next_after(None, hit=True)
+    codes = {target: code for code, target in enumerate(dict.fromkeys(onward.values()), 1)}
+    found = scratch.field(f"{table.name}.found", len(codes).bit_length())
+    noting = [replace(a, body=(*a.body, p4.Assign(found, p4.Const(codes[onward[a.name]])))) for a in actions]
+    actions = (p4.Action(passing_on(shards).action), *noting)
+    has_hit = scratch.field(f"{table.name}.has_hit", 1) if table.selector and is_by_hit else None
+
+    first = editor.add(_shard(table, shards, shards.count - 1))
+    following: str | None = first
+    for target, code in codes.items():
+        then = editor.branch(has_hit, target, table.next_after(None, hit=False)) if has_hit else target
+        following = editor.branch(p4.op("==", found, code), then, following)
     for number in reversed(range(shards.count - 1)):
-        shard = _shard(table, shards, number)
-        if table.selector:
-            shard = _with_a_flag(editor, shard, passing_on(shards), following, scratch)
-        else:
-            shard = _with_a_default(shard, passing_on(shards), following)
-        following = editor.add(shard)
-    return following
+        shard = replace(_shard(table, shards, number), actions=actions, default=default, next=following)
+        if has_hit:
+            shard = replace(
+                shard, next=p4.ByHit(editor.do([p4.Assign(has_hit, p4.Const(1))], following), following)
+            )
+        first = editor.add(replace(shard, const_default=not table.selector))
+        following = editor.branch(p4.op("==", found, 0), first, following)
+    return first
 
 
 def _shard(table: p4.Table, shards: TableShards, number: int) -> p4.Table:
@@ -44,34 +70,4 @@ def _shard(table: p4.Table, shards: TableShards, number: int) -> p4.Table:
         max_size=shards.rows_each,
         const_entries=table.const_entries[first : first + shards.rows_each],
         initial_entries=(),
-    )
-
-
-def _with_a_default(shard: p4.Table, passing: p4.Call, following: str) -> p4.Table:
-    """Have the program's default action lead to the next shard."""
-    onward: p4.ByHit | p4.ByAction
-    if isinstance(shard.next, p4.ByHit):
-        onward = p4.ByHit(shard.next.hit, following)
-    else:
-        targets = ((action.name, shard.next_after(action.name, hit=True)) for action in shard.actions)
-        onward = p4.ByAction((*targets, (passing.action, following)))
-    actions = (p4.Action(passing.action), *shard.actions)
-    return replace(shard, actions=actions, default=passing, const_default=True, next=onward)
-
-
-def _with_a_flag(
-    editor: PipelineEditor, shard: p4.Table, passing: p4.Call, following: str, scratch: Scratch
-) -> p4.Table:
-    """Have the default action that the shard's bank gives it lead to the next shard.
-
-    A row whose group is empty misses too, and no other row may be tried. It runs the program's own default.
-    """
-    has_no_row = scratch.field(f"{shard.name}.has_no_row", 1)
-    noting = p4.Action(passing.action, (), (p4.Assign(has_no_row, p4.Const(1)),))
-    if isinstance(shard.next, p4.ByAction):
-        onward = replace(shard.next, targets=(*shard.next.targets, (passing.action, following)))
-        shard = replace(shard, next=onward)
-    targets = {name: editor.branch(has_no_row, following, name) for name in shard.successors}
-    return replace(
-        shard, actions=(noting, *shard.actions), const_default=False, next=redirected(shard, targets)
     )
