@@ -188,7 +188,7 @@ class Leader:
             case reconciler.SaveBlobs(ticket):
                 self._after(0, lambda: reconciler.BlobsSaved(ticket))
             case reconciler.Solve(ticket, job):
-                is_planning = isinstance(job, RouteBatch) or (
+                is_planning = (isinstance(job, RouteBatch) and not job.is_ordered) or (
                     isinstance(job, SituationJob) and job.is_the_planners
                 )
                 is_slow = self.is_slow and not is_planning

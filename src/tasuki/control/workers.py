@@ -88,6 +88,8 @@ class Workers:
         self._idle: dict[Kind, list[_Member]] = defaultdict(list)
         self._tasks: set[asyncio.Task[Any]] = set()
         self._splitting = {is_urgent: asyncio.Semaphore(self.splitters) for is_urgent in (False, True)}
+        self._routing = asyncio.Semaphore(self._routers)
+        self._ordered_routes = 0
         self._placing = asyncio.Semaphore(self.placers)
         self._shares: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
@@ -186,31 +188,37 @@ class Workers:
         return await self.run(partial(_make_room, job), tenant, is_long=True)
 
     async def route(self, batch: RouteBatch) -> dict[str, Routing] | None:
-        """Share a batch out among the idle routers, or give None if there is none.
+        """Share a batch out among the routers, or give None if none is idle or soon will be.
 
         What they do not answer in time is left out.
         """
         self.start_routers()
-        count = min(self.idle_routers, len(batch.jobs))
+        count = min(self.idle_routers + self._ordered_routes, self._routers, len(batch.jobs))
         if not count:
             return None
         shares = []
         for index in range(count):
-            share = RouteBatch(batch.charges, batch.jobs[index::count])
-            shares.append(self._background(self._route_on(self._take("route"), share)))
+            shares.append(
+                self._background(self._route_in_turn(replace(batch, jobs=batch.jobs[index::count])))
+            )
         finished, _ = await asyncio.wait(shares, timeout=LONGEST_ROUTING_S)
         answers = [share.result() for share in finished if not share.exception()]
         if len(answers) < len(shares):
             log.warning("routers failed", failed=len(shares) - len(answers))
         return {name: routing for answer in answers for name, routing in answer.items()}
 
-    async def _route_on(self, member: _Member, batch: RouteBatch) -> dict[str, Routing]:
-        try:
-            changes = member.sent.update_charges_to(batch.charges)
-            return await self._run_on(member, partial(_route, changes, batch.jobs))
-        except Exception:
-            member.sent.forget()
-            raise
+    async def _route_in_turn(self, batch: RouteBatch) -> dict[str, Routing]:
+        async with self._routing:
+            member = self._take("route")
+            self._ordered_routes += batch.is_ordered
+            try:
+                changes = member.sent.update_charges_to(batch.charges)
+                return await self._run_on(member, partial(_route, changes, batch.jobs))
+            except Exception:
+                member.sent.forget()
+                raise
+            finally:
+                self._ordered_routes -= batch.is_ordered
 
     async def _in_turn(
         self, name: str, turns: list[asyncio.Semaphore], work: Callable[[], Awaitable[Result]]

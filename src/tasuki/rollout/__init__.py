@@ -37,17 +37,7 @@ from tasuki.rollout.freshness import (
     has_overdue_drops,
 )
 from tasuki.rollout.generations import admitting_racks, is_cut_off, ports_at, still_carrying
-from tasuki.rollout.jobs import (
-    CallJob,
-    CellsRead,
-    Compiled,
-    CompileJob,
-    ReadCellsJob,
-    RoomJob,
-    RouteBatch,
-    RouteJob,
-    SituationJob,
-)
+from tasuki.rollout.jobs import CallJob, CellsRead, Compiled, CompileJob, ReadCellsJob, RoomJob, SituationJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.making_room import PlannedMove
@@ -55,6 +45,7 @@ from tasuki.rollout.occupancies import occupancy
 from tasuki.rollout.phases import phases_of
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.reconciler import Reconciler
+from tasuki.rollout.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.situation import Memory, Observed, Observer, Situation
 from tasuki.rollout.state import (
     KEPT_EVENTS,

@@ -11,9 +11,10 @@ from tasuki.place import Occupancy, Routing
 from tasuki.rollout.indexed import IndexedTable, cached_while_alive, inverted, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.plans import Plan, plans_of, unsettled
-from tasuki.rollout.room import charges_of, others_of, releases_by_host, stale_switches
+from tasuki.rollout.room import charges_of, releases_by_host, stale_switches
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, Stage, State
+from tasuki.rollout.sums import others_of
 
 Value = TypeVar("Value")
 

@@ -33,7 +33,7 @@ from tasuki.rollout.indexed import differences, mapped
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.plans import unsettled_deployments, unused_releases
-from tasuki.rollout.routes import Need
+from tasuki.rollout.routes import Need, Router
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, Stage, State, link_ends
@@ -45,6 +45,7 @@ def step(given: Situation) -> Procedure[State]:
     if stopping.has_restarted(given):
         return stopping.resume(given)
     situation = given.draft()
+    situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
     _take_in_reports(situation, before=given.state)
     giving_up.advance(situation)
@@ -71,14 +72,10 @@ def step(given: Situation) -> Procedure[State]:
     if situation.state.stop:  # Repairs let its last packets out. All other work waits for the start.
         return situation.state
     gives_way = _gives_way(situation, has_laid_repairs=bool(repairs))
-    if not (has_news or gives_way or restarts.awaiting_a_rack(situation)):
-        # What has become possible during one slow step is not kept waiting for the claims of the next.
-        if not situation.memory.are_claims_put_off:
-            situation = yield from switches.claim(situation)
-            switches.advance(situation)
-        # Somebody waits for a flip, and nobody for better routes.
-        needs = sorted(_needs(situation), key=lambda each: not _is_awaited(situation.state, each[0]))
-        yield from routes.renew(situation, dict(needs[: given.policy.renewals_in_a_step]))
+    if not (gives_way or restarts.awaiting_a_rack(situation)):
+        situation = yield from switches.claim(situation, may_wait=_may_wait(situation, has_news=has_news))
+        switches.advance(situation)
+        yield from routes.renew(situation, _needs_with_routes_at_hand(situation))
         if not situation.memory.are_claims_put_off:
             situation.memory.giving_way_since_s = None
 
@@ -179,6 +176,33 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
                 need = None
         if need:
             yield deployment.id, need
+
+
+def _may_wait(situation: Situation, *, has_news: bool) -> bool:
+    """Say whether a step may do slow work. News goes first, but not until such work starves."""
+    memory = situation.memory
+    if memory.are_claims_put_off or (
+        has_news and situation.now_s < memory.could_wait_s + situation.policy.slow_step_s
+    ):
+        return False
+    memory.could_wait_s = situation.now_s
+    return True
+
+
+def _needs_with_routes_at_hand(situation: Situation) -> dict[str, Need]:
+    """Order routes for those that need them. Somebody waits for a flip, and nobody for better routes."""
+    state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
+    ready: dict[str, Need] = {}
+    for name, need in sorted(_needs(situation), key=lambda each: not _is_awaited(state, each[0])):
+        most = policy.renewals_in_a_step if _is_awaited(state, name) else policy.unawaited_renewals_in_a_step
+        is_new = name not in situation.memory.orders
+        if name in under_way or len(ready) >= most or (is_new and len(under_way) >= most):
+            continue
+        if need is not Need.REPAIR and Router.order(situation, [state.deployments[name]]):
+            under_way.add(name)
+        else:
+            ready[name] = need
+    return ready
 
 
 def _is_awaited(state: State, name: str) -> bool:

@@ -24,7 +24,8 @@ class Policy:
     answer_within_s: float = 120.0
     """A request that is not decided by then is turned away, and can no longer be applied."""
     renewals_in_a_step: int = 16
-    """Routes that are not urgent are laid this many at a time, so that every step is short."""
+    unawaited_renewals_in_a_step: int = 4
+    """Routes are ordered and laid this many at a time, so that every step is short. Repairs have no limit."""
 
     # Failures
 

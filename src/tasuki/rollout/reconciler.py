@@ -21,7 +21,7 @@ from typing import Any
 from tasuki.errors import TasukiError, TooLateError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
-from tasuki.place import Network
+from tasuki.place import Network, Routing
 from tasuki.rollout import accounts, forecast, planner, stopping
 from tasuki.rollout.admission import Admission, Submission
 from tasuki.rollout.configs import changed_nodes, node_configs
@@ -29,6 +29,7 @@ from tasuki.rollout.hardware import trial
 from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.route_orders import Order
 from tasuki.rollout.situation import Counted, Memory, Observed, Situation
 from tasuki.rollout.state import State
 from tasuki.rollout.upkeep import Upkeep
@@ -373,6 +374,17 @@ class Reconciler:
             self._step_ticket = next(self._own_tickets)
             self._start(self._step_ticket, self._plan())
             self._run_procedures()
+        for order in self._memory.orders.take_unsent():
+            self._procedures[ticket := next(self._own_tickets)] = self._fetch(order)
+            self._resume(ticket, None)
+
+    def _fetch(self, order: Order) -> Procedure[None]:
+        try:
+            answers: Mapping[str, Routing] = yield ForJob(order.batch)
+            order.routing = answers.get(order.job.deployment)
+        finally:
+            order.answered_s = self._now_s
+            self._timing.note_routes()
 
     def _give_way_to_repairs(self) -> None:
         """Drop a step that began with nothing to repair and now waits for a worker, if something has failed.
@@ -671,6 +683,9 @@ class _StepTiming:
             return False
         self._looked_at_all_s, self._seen_mishaps = situation.now_s, situation.observed.mishaps
         return True
+
+    def note_routes(self) -> None:
+        self._seen_news = None
 
     def has_step_lasted(self, now_s: float, seconds: float) -> bool:
         return now_s >= self._last_step_s + seconds

@@ -10,21 +10,16 @@ from typing import TypeVar
 
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import GENERATIONS, Occupancy, Placement, Routing
-from tasuki.rollout.indexed import IndexedTable, cached_while_alive, differences, inverted, mapped
+from tasuki.rollout.indexed import IndexedTable, cached_while_alive, inverted, mapped
 from tasuki.rollout.plans import Plan, plans_of, unsettled
 from tasuki.rollout.state import Generation, Release, Stage, State
-from tasuki.rollout.sums import Amount, Sum
+from tasuki.rollout.sums import Amount
 
 Key = TypeVar("Key")
-
-Charges = Mapping[str, Occupancy]
-"""The links and route entries that each deployment holds."""
 
 Wanted = Mapping[str, Mapping[str, LoadedSegment]]
 """The segments that each switch should hold, by their ids."""
 
-
-_NOTHING = Occupancy()
 
 # Segments
 
@@ -170,22 +165,3 @@ def _largest(parts: Sequence[Mapping[Key, Amount]]) -> dict[Key, Amount]:
             if amount > largest.get(key, 0):
                 largest[key] = amount
     return largest
-
-
-_last_total: tuple[Charges, Sum[tuple[str, str], float], Sum[tuple[str, str], float], Sum[str, int]]
-_last_total = {}, Sum({}, {}), Sum({}, {}), Sum({}, {})
-
-
-def others_of(charges: Charges, deployment: str | None) -> Occupancy:
-    """Add up the charges of all but one deployment."""
-    global _last_total
-    summed, load, spare_load, route_entries = _last_total
-    others = charges.copy() if isinstance(charges, IndexedTable) else IndexedTable(charges)
-    others.put(deployment or "", None)
-    for name, charge in differences(summed, others).items():
-        old, new = summed.get(name, _NOTHING), charge or _NOTHING
-        load = load.replacing(old.load, new.load)
-        spare_load = spare_load.replacing(old.spare_load, new.spare_load)
-        route_entries = route_entries.replacing(old.route_entries, new.route_entries)
-    _last_total = others, load, spare_load, route_entries
-    return Occupancy(load=load, spare_load=spare_load, route_entries=route_entries)

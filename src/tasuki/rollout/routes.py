@@ -8,6 +8,7 @@ import enum
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
@@ -26,14 +27,16 @@ from tasuki.rollout import buffering, custody, rest, schedule, standbys
 from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference, differences
-from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
+from tasuki.rollout.jobs import ForJob, Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.links import is_severed
 from tasuki.rollout.losses import is_hit
-from tasuki.rollout.room import Charges, charge_for, charges_of, lasting_entries, others_of
+from tasuki.rollout.room import charge_for, charges_of, lasting_entries
+from tasuki.rollout.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.run_states import RunState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
+from tasuki.rollout.sums import Charges, others_of
 
 BANKS = 2
 MOST_BYTECODE_PPS = 10_000
@@ -431,6 +434,7 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
     for deployment in deployments:
         with situation.containing_faults(deployment.id):
             yield from _renew(situation, router, deployment, needs[deployment.id])
+    situation.memory.orders.forget(needs)
 
 
 def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
@@ -602,6 +606,9 @@ class Router:
         self._may_wait = may_wait
         self._batch = RouteBatch({}, ())
         self._answers: Mapping[str, Routing] = {}
+        self._avoided: dict[
+            str, frozenset[str]
+        ] = {}  # What was away when the routes were ordered.
 
     @staticmethod
     def prepared(
@@ -618,21 +625,30 @@ class Router:
         They take the routes of a `step` of the schedule, if one is given. Those that are to rest on the
         schedule's routes `may_wait` for passing detours to leave them.
         """
-        leaving = situation.switches_in(AdminState.DRAINING, AdminState.DRAINED)
-        # Detours round a drain for maintenance last, so the room would never be given back.
-        for deployment in deployments if situation.state.under_maintenance().isdisjoint(leaving) else ():
-            for newest in situation.state.generations_of(deployment.id)[-1:]:
-                lenders |= newest.borrows_from
-        router, jobs = Router(lenders, step, may_wait=may_wait), []
+        router = Router(lenders | _still_lent(situation, deployments), step, may_wait=may_wait)
+        jobs = [
+            job for job in router._jobs(situation, deployments) if not situation.memory.orders.serving(job)
+        ]
+        if jobs:
+            router._batch = RouteBatch(charges_of(situation.state, router._lenders), tuple(jobs))
+            router._answers = yield ForJob(router._batch)
+        return router
+
+    @staticmethod
+    def order(situation: Situation, deployments: Sequence[Deployment]) -> bool:
+        """Order what `prepared` would wait for. Say whether to leave these deployments until that has come."""
+        router = Router(_still_lent(situation, deployments), (), may_wait=False)
+        jobs, charges = router._jobs(situation, deployments), charges_of(situation.state, router._lenders)
+        return situation.memory.orders.order_lacking(jobs, charges)
+
+    def _jobs(self, situation: Situation, deployments: Sequence[Deployment]) -> list[RouteJob]:
+        jobs = []
         for deployment in deployments:
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     job = route_job(situation, deployment, release)
-                    jobs.append(router._scheduled(situation, release, job) or job)
-        if jobs:
-            router._batch = RouteBatch(charges_of(situation.state, lenders), tuple(jobs))
-            router._answers = yield ForJob(router._batch)
-        return router
+                    jobs.append(self._scheduled(situation, release, job) or job)
+        return jobs
 
     def propose(
         self, situation: Situation, deployment: Deployment
@@ -712,7 +728,8 @@ class Router:
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
         is_makeshift = bool(borrows_from or job.without_bypasses)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
-        missing = _missing(situation, deployment, release, routing, is_makeshift=is_makeshift)
+        avoided = self._avoided.get(deployment.id, frozenset())
+        missing = _missing(situation, deployment, release, routing, avoided, is_makeshift=is_makeshift)
         return Generation(
             number=state.next_serial(),
             deployment=deployment.id,
@@ -766,12 +783,26 @@ class Router:
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
         charges, ahead = charges_of(situation.state, self._lenders), self._answers.get(job.deployment)
-        if ahead and job in self._batch.jobs:
-            capacity_mbps = situation.fabric.capacity_mbps
-            if still_fits(ahead, job.deployment, capacity_mbps, before=self._batch.charges, now=charges):
-                return ahead
+        fits = partial(
+            still_fits, deployment=job.deployment, capacity_mbps=situation.fabric.capacity_mbps, now=charges
+        )
+        if ahead and job in self._batch.jobs and fits(ahead, before=self._batch.charges):
+            return ahead
+        order = situation.memory.orders.serving(job)
+        if order and order.routing and fits(order.routing, before=order.charges):
+            self._avoided[job.deployment] = order.job.outage.nodes | order.job.outage.draining
+            return order.routing
         answers: Mapping[str, Routing] = yield ForJob(RouteBatch(charges, (job,)))
         return answers.get(job.deployment) or job.run(situation.network, charges)
+
+
+def _still_lent(situation: Situation, deployments: Sequence[Deployment]) -> frozenset[int]:
+    """Detours round a drain for maintenance last, so beside one the room would never be given back."""
+    leaving = situation.switches_in(AdminState.DRAINING, AdminState.DRAINED)
+    if not situation.state.under_maintenance().isdisjoint(leaving):
+        return frozenset()
+    newest = filter(None, (situation.state.newest(each.id) for each in deployments))
+    return frozenset[int]().union(*(generation.borrows_from for generation in newest))
 
 
 def is_a_repair(situation: Situation, deployment: Deployment, release: Release | None) -> bool:
@@ -889,11 +920,17 @@ def holders_of(situation: Situation, generation: Generation | None) -> dict[str,
 
 
 def _missing(
-    situation: Situation, deployment: Deployment, release: Release, routing: Routing, *, is_makeshift: bool
+    situation: Situation,
+    deployment: Deployment,
+    release: Release,
+    routing: Routing,
+    avoided: frozenset[str],
+    *,
+    is_makeshift: bool,
 ) -> frozenset[str]:
     """Return the nodes and links that the routes would have used, had they been there."""
     outage, hold_downs = situation.outage(), situation.state.hold_downs
-    away = outage.nodes | outage.draining
+    away = outage.nodes | outage.draining | avoided
     ports = release.chain.service.ports
     ports_up = sum(port.endpoint not in outage.nodes for port in ports)
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2

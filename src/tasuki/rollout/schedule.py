@@ -28,8 +28,8 @@ from tasuki.digests import digest
 from tasuki.fabric import Fabric
 from tasuki.place import TOLERANCE_MBPS, Chain, Outage, Routing
 from tasuki.rollout.indexed import cached_while_alive
-from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.room import charge_for
+from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import ExplicitRoutes, Release, State, Step
 

@@ -19,6 +19,7 @@ from tasuki.place import Network, Outage, Routing
 from tasuki.rollout.indexed import IndexedTable, Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.route_orders import RouteOrders
 from tasuki.rollout.run_states import RunCause, next_run_state
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
 
@@ -347,6 +348,7 @@ class Memory:
     """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
     detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
+    orders: RouteOrders = field(default_factory=RouteOrders)
     sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
     """By node and deployment, the last sweep of its buffered packets."""
     backlogs: dict[str, Backlog] = field(default_factory=dict)
@@ -355,6 +357,8 @@ class Memory:
     """Since when drains, loads and flips have been standing back for repairs."""
     are_claims_put_off: bool = False
     """For one step, since the last was slow."""
+    could_wait_s: float = -math.inf
+    """When a step last had leave to wait for workers."""
     taken_in: tuple[Stamp, int] | None = None
     """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)

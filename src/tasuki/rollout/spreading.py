@@ -8,8 +8,8 @@ from collections.abc import Hashable
 
 from tasuki.place import Outage, Placement, single_failures
 from tasuki.rollout.admission import Move, place_move
-from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.room import charges_of
+from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Release
 

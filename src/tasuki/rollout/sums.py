@@ -1,12 +1,19 @@
-"""A running sum of many mappings, of which one changes at a time."""
+"""The running sums of what deployments hold of links and route entries. Few of them change at a time."""
 
 from collections.abc import ItemsView, Iterator, Mapping
 from functools import cached_property
 from typing import Any, TypeVar
 
+from tasuki.place import Occupancy
+from tasuki.rollout.indexed import IndexedTable, differences
+
 Key = TypeVar("Key")
 Amount = TypeVar("Amount", int, float)
 
+Charges = Mapping[str, Occupancy]
+"""The links and route entries that each deployment holds."""
+
+_NOTHING = Occupancy()
 _ROUNDING = 1 << 22
 """To add and subtract this rounds a float to nine decimal places, in binary. Sums of such floats are exact,
 so they do not depend on what was added and taken away before."""
@@ -59,3 +66,22 @@ class Sum(Mapping[Key, Amount]):
 
     def __len__(self) -> int:
         return len(self._totals)
+
+
+_last_total: tuple[Charges, Sum[tuple[str, str], float], Sum[tuple[str, str], float], Sum[str, int]]
+_last_total = {}, Sum({}, {}), Sum({}, {}), Sum({}, {})
+
+
+def others_of(charges: Charges, deployment: str | None) -> Occupancy:
+    """Add up the charges of all but one deployment."""
+    global _last_total
+    summed, load, spare_load, route_entries = _last_total
+    others = charges.copy() if isinstance(charges, IndexedTable) else IndexedTable(charges)
+    others.put(deployment or "", None)
+    for name, charge in differences(summed, others).items():
+        old, new = summed.get(name, _NOTHING), charge or _NOTHING
+        load = load.replacing(old.load, new.load)
+        spare_load = spare_load.replacing(old.spare_load, new.spare_load)
+        route_entries = route_entries.replacing(old.route_entries, new.route_entries)
+    _last_total = others, load, spare_load, route_entries
+    return Occupancy(load=load, spare_load=spare_load, route_entries=route_entries)

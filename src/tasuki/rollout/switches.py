@@ -10,6 +10,8 @@ from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
+from scipy.cluster.hierarchy import DisjointSet
+
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase, Pipeline
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
@@ -239,10 +241,11 @@ def _are_flows_waiting(situation: Situation) -> bool:
 # Claiming more of them
 
 
-def claim(situation: Situation) -> Procedure[Situation]:
+def claim(situation: Situation, *, may_wait: bool = True) -> Procedure[Situation]:
     """Begin to drain as many more switches as can safely go together. Maintenance goes first.
 
-    Returns the draft to go on with, which may be another than the one that it was given.
+    Returns the draft to go on with, which may be another than the one that it was given. Unless it
+    `may_wait` for workers, it leaves maintenance, and switches that have been tried in vain, to a later step.
     """
     state, wanted = situation.state, wanted_segments(situation.state)
     _end_recalls(situation, wanted)
@@ -260,7 +263,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
         if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
             del situation.memory.awaiting_rest[switch]
     _forget_unexplained_setbacks(situation, [*ready, *lacking])
-    to_drain = _due(situation, ready)
+    to_drain = _due(situation, ready) if may_wait else []
     if situation.reprogramming():
         # One that needs its leave to drop must be due at the moment when none is away, however short that is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
@@ -268,7 +271,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     if to_drain and lent_releases(situation):
         # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
         return situation
-    situation = yield from _claim_harmless(situation, to_drain)
+    situation = yield from _claim_harmless(situation, to_drain, may_wait=may_wait)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
         to_force = [switch for switch in refused if switch in state.may_drop()]
@@ -286,7 +289,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
         to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
     elif not to_load:
         to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
-    return (yield from _claim_harmless(situation, to_load))
+    return (yield from _claim_harmless(situation, to_load, may_wait=may_wait))
 
 
 def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
@@ -425,7 +428,7 @@ def _has_waited(situation: Situation, switch: str) -> bool:
     return is_overdue or rest.are_routes_at_rest(situation)
 
 
-def _claim_harmless(situation: Situation, switches: list[str]) -> Procedure[Situation]:
+def _claim_harmless(situation: Situation, switches: list[str], *, may_wait: bool) -> Procedure[Situation]:
     """Pick by cheap checks those that might go together, and give routing the last word on them."""
     if not switches:
         return situation
@@ -442,11 +445,35 @@ def _claim_harmless(situation: Situation, switches: list[str]) -> Procedure[Situ
                 returning.add(switch)
         elif any(returning.isdisjoint(need.one_of) for need in unmet):
             _block(situation, switch, tuple(need.reason for need in unmet))
+    if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
+        chosen = _with_detours_at_hand(situation, chosen)
+    elif not may_wait:
+        return situation
     if len(chosen) > 1 and situation.memory.drains.keys().isdisjoint(chosen):
         trial, reasons, _ = yield from _try_claiming(situation, chosen, allow_drops=False)
         if not reasons and not (yield from _lasting_harm(trial, chosen, allow_drops=False)):
             return _begin_draining(trial, chosen)
     return (yield from _claim_sifted(situation, chosen))
+
+
+def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str]:
+    """Order the detours round these switches, and keep those that need not await any.
+
+    Switches that one deployment crosses go together, so that it detours once.
+    """
+    groups, crossing = DisjointSet(switches), {each: _crossing(situation.state, [each]) for each in switches}
+    first_crossed: dict[str, str] = {}
+    for switch, deployments in crossing.items():
+        for deployment in deployments:
+            groups.merge(first_crossed.setdefault(deployment.id, switch), switch)
+    waiting: set[str] = set()
+    for root in dict.fromkeys(groups[switch] for switch in first_crossed.values()):
+        trial, group = situation.draft(), sorted(groups.subset(root))
+        for switch in group:
+            trial.transition(switch, Cause.CLAIMED)
+        if Router.order(trial, _crossing(trial.state, group)):
+            waiting.update(group)
+    return [switch for switch in switches if switch not in waiting]
 
 
 def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]:
@@ -554,6 +581,7 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
 
 
 def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
+    trial.memory.orders.forget(each.deployment for each in trial.state.generations.on(*switches))
     trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
     for switch in switches:
         trial.memory.drains.pop(switch, None)

@@ -25,12 +25,13 @@ from tasuki.place import (
     is_overloaded,
     most_route_entries,
 )
-from tasuki.rollout.jobs import RouteJob
-from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
+from tasuki.rollout.room import charge_for, largest_charge, wanted_by
+from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.routes import NO_ROUTES, excusing, harm, newly_stranded
 from tasuki.rollout.schedule import Schedule, along, explicit_routes, usable
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, ExplicitRoutes, Generation, Release, Step
+from tasuki.rollout.sums import others_of
 
 _ROOMY_SHARE = 0.85
 """Where backups would fill no link beyond this share, a detour is sure to be found, and is not worked out."""

@@ -14,9 +14,10 @@ from tasuki.place import TOLERANCE_MBPS, Chain
 from tasuki.rollout.hardware.records import RETIREMENT, Topology, unpack
 from tasuki.rollout.indexed import known_while
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import charge_for, charges_of, others_of
+from tasuki.rollout.room import charge_for, charges_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, State
+from tasuki.rollout.sums import others_of
 
 
 def conflicts(chain: Chain, old: Fabric, new: Fabric) -> Iterator[Reason]:

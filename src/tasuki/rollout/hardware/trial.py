@@ -31,7 +31,6 @@ from tasuki.rollout.jobs import (
     ForJob,
     Outcome,
     Procedure,
-    RouteJob,
     commit,
     run_here,
     until,
@@ -39,6 +38,7 @@ from tasuki.rollout.jobs import (
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of
+from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State, Tallies
