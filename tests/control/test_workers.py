@@ -16,7 +16,7 @@ from tasuki.control.workers import Workers
 from tasuki.errors import UnavailableError
 from tasuki.place import Network, Occupancy, Outage, Route
 from tasuki.rollout import Observed, RouteBatch, RouteJob, Situation, SituationJob, State
-from tasuki.rollout.routes import still_fits
+from tasuki.rollout.sums import still_fits
 from tests.place.chains import chain_of, graph_fabric, segment
 from tests.support.p4runtime import document
 from tests.support.waiting import PATIENCE_S, until

@@ -12,7 +12,7 @@ from tasuki.rollout import (
     SituationJob,
     admission,
     candidates,
-    planner,
+    focus,
     reconciler,
 )
 from tests.rollout.scenario import Scenario, small_clos
@@ -122,9 +122,9 @@ def test_an_edit_keeps_the_planner_busy_with_no_other_deployment():
     cluster.deploy("a", "x", racks=(0, 1))
     cluster.deploy("b", "x", racks=(-1, -2))
     cluster.wait(6)
-    assert not planner.changing(cluster.situation)
+    assert not focus.changing(cluster.situation)
     cluster.submit("b", "x", racks=(-1, -2), entries="new")
-    assert planner.changing(cluster.situation) == {"b"}
+    assert focus.changing(cluster.situation) == {"b"}
 
 
 def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has_lost_its_room():

@@ -32,6 +32,8 @@ class SteadyClock:
 def restart_future_timers(draft: Situation) -> None:
     """Date to now the timers that an earlier leader, whose clock was ahead, has stored."""
     state, now_s = draft.state, draft.now_s
+    if draft.focus is not None:  # A leader's first step looks at all.
+        return
     for release in [each for each in state.releases.values() if each.created_s > now_s]:
         state.releases[release.serial] = replace(release, created_s=now_s)
     for generation in [each for each in state.generations.values() if each.created_s > now_s]:

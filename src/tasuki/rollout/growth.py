@@ -2,7 +2,8 @@
 
 from tasuki.fabric import Reason, StageUse
 from tasuki.place import Chain, Network, reserve
-from tasuki.rollout.indexed import cached_while_alive
+from tasuki.rollout.indexed import cached_while_alive, mapped
+from tasuki.rollout.plans import Plan, plans_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, State
 
@@ -17,14 +18,19 @@ def reserve_faults(situation: Situation, deployment: str, chain: Chain) -> tuple
     before = charge(state, known) if known else StageUse()
     if not any(kept) or all(new <= old for new, old in zip(wanted, before, strict=True)):
         return ()
-    others = reserve.total(charge(state, each) for each in state.deployments.values() if each is not known)
+    others = reserve.total(each for name, each in _charges(plans_of(state)).items() if name != deployment)
     return reserve.growth_faults(capacity, kept, wanted=wanted, before=before, others=others)
 
 
 def charge(state: State, deployment: Deployment) -> StageUse:
     """Return that of its latest version. A pause may keep a larger one for good, which then counts."""
-    target = state.release(deployment.target)
-    serving = state.release(deployment.serving) if deployment.paused else None
+    return _charges(plans_of(state))[deployment.id]
+
+
+@mapped
+def _charges(plan: Plan) -> StageUse:
+    target = plan.releases[-1] if plan.deployment.target is not None else None
+    serving = plan.serving if plan.deployment.paused else None
     if target and serving:
         return StageUse(*map(max, _charge_of(target.chain), _charge_of(serving.chain)))
     return _charge_of(target.chain) if target else StageUse()

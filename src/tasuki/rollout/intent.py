@@ -13,7 +13,7 @@ from tasuki.rollout.hardware.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.indexed import inverted
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.occupancies import occupancy_on
-from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
+from tasuki.rollout.plans import plans_of, users_of_releases
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import (
@@ -115,8 +115,8 @@ def placed(release: Release | None) -> Placed | None:
 
 
 @inverted
-def _by_vni(plan: Plan) -> Mapping[int, bool]:
-    return {vni: True for release in plan.releases for vni in release.vnis}
+def _releases_by_vni(release: Release) -> Mapping[int, bool]:
+    return dict.fromkeys(release.vnis, True)
 
 
 def check_vnis(state: State, deployment: str, service: Service) -> None:
@@ -127,9 +127,8 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
         release = state.release(serial)
         return min(release.vnis.intersection(ports), default=None) if release else None
 
-    users = _by_vni(plans_of(state))
-    suspects = {name for vni in ports for name in users.get(vni, ())}
-    suspects.update(each.id for each in unsettled_deployments(state))  # Their old routes may have others.
+    by_vni, users = _releases_by_vni(state.releases), users_of_releases(plans_of(state))
+    suspects = {name for vni in ports for serial in by_vni.get(vni, ()) for name in users.get(serial, ())}
     others = [state.deployments[name] for name in sorted(suspects - {deployment})]
     for other in others:
         for serial in (other.target, other.serving if other.paused else None):

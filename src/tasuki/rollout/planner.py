@@ -2,10 +2,6 @@
 
 It is level-triggered. It looks only at how things are, and never at how they came to be so. Recovering from
 a crash is therefore the same as carrying on.
-
-An edit takes a dozen steps, and on a large fabric nearly all deployments have nothing to do with it. So most
-steps look only at those that are `changing`. Every tick, and after any mishap, a step looks at all. A reason
-to act that `changing` does not know of therefore costs a tick at most.
 """
 
 from collections import defaultdict
@@ -85,13 +81,6 @@ def step(given: Situation) -> Procedure[State]:
         changes.advance(situation)
         moves.advance(situation)
     return situation.state
-
-
-def changing(situation: Situation) -> frozenset[str]:
-    """Return the deployments that are between two releases or sets of routes, or await routes or counts."""
-    return frozenset(situation.memory.routes).union(
-        each.id for each in unsettled_deployments(situation.state)
-    )
 
 
 def _take_in_reports(situation: Situation, before: State) -> None:

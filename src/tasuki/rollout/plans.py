@@ -24,7 +24,12 @@ class Plan(NamedTuple):
 
     @property
     def is_settled(self) -> bool:
-        """Whether it is live on all its copies and its usual routes, with nothing else under way."""
+        """Whether it `is_steady`, and on its usual routes."""
+        return self.is_steady and not self.generations[0].missing
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether it is live on all its copies, with a path for every flow and nothing under way."""
         deployment, serving = self.deployment, self.serving
         if serving is None or self.releases != (serving,) or len(self.generations) != 1:
             return False
@@ -32,12 +37,14 @@ class Plan(NamedTuple):
         is_live = deployment.target == only.release and deployment.live_version == deployment.version
         is_running = deployment.run_state is RunState.RUNNING and not deployment.stuck
         has_all_copies = sum(map(len, only.hosts)) == sum(map(len, serving.placement.copies))
-        return is_live and is_running and has_all_copies and only.is_usual and not only.missing
+        return is_live and is_running and has_all_copies and only.is_usual
 
 
 @inverted
-def _users_of_releases(deployment: Deployment) -> Mapping[int, bool]:
-    return dict.fromkeys(filter(None, (deployment.serving, deployment.interim, deployment.target)), True)
+def users_of_releases(plan: Plan) -> Mapping[int, bool]:
+    """A generation's release is in use too, though its deployment may have moved on."""
+    serials = (*(each.serial for each in plan.releases), *(each.release for each in plan.generations))
+    return dict.fromkeys(filter(None, serials), True)
 
 
 @mapped
@@ -57,7 +64,7 @@ def plans_of(state: State) -> IndexedTable[str, Plan]:
     changed = set(differences(old.deployments, state.deployments))
     changed.update(differences(old.generations.by_deployment, state.generations.by_deployment))
     for serial in differences(old.releases, state.releases):
-        changed.update(_users_of_releases(state.deployments).get(serial, ()))
+        changed.update(users_of_releases(plans).get(serial, ()))
     plans = plans.copy()
     for name in changed:
         deployment = state.deployments.get(name)
@@ -78,8 +85,7 @@ def unsettled_deployments(state: State) -> list[Deployment]:
 
 
 def unused_releases(state: State) -> set[int]:
-    unused = state.releases.keys() - _users_of_releases(state.deployments).keys()
-    return unused.difference(each.release for plan in unsettled(state) for each in plan.generations)
+    return state.releases.keys() - users_of_releases(plans_of(state)).keys()
 
 
 def _stamps(state: State) -> tuple[object, ...]:

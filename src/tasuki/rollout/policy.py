@@ -13,6 +13,8 @@ class Policy:
 
     tick_s: float = 0.25
     """The planner looks this often even with no news, so that the other timers can expire."""
+    settled_in_a_tick: int = 64
+    """Of the deployments with nothing under way, it then looks at this many, unless something has failed."""
     save_counts_every_s: float = 1.0
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5

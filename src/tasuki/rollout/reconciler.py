@@ -32,6 +32,7 @@ from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.route_orders import Order
 from tasuki.rollout.situation import Counted, Memory, Observed, Situation
 from tasuki.rollout.state import State
+from tasuki.rollout.step_timing import StepTiming
 from tasuki.rollout.upkeep import Upkeep
 
 # What a client can ask for
@@ -261,7 +262,7 @@ class Reconciler:
         self._has_told_all = False
         self._has_new_events = False
         self._has_put_off = False
-        self._timing = _StepTiming(policy)
+        self._timing = StepTiming(policy)
         self._step_ticket: int | None = None
         self._hit_before_step: frozenset[int] = frozenset()
 
@@ -520,8 +521,7 @@ class Reconciler:
     def _plan(self) -> Procedure[None]:
         """Take one step of the planner. No other decision is made until it is in force."""
         situation = self.situation()
-        if not self._timing.note_step(situation):
-            situation = replace(situation, focus=planner.changing(situation))
+        situation = replace(situation, focus=self._timing.note_step(situation))
         hit = self._hit_before_step = Damage(situation).hit
         until_s, reports = self._date_of_reports_s(), situation
         with self._memory.undone_on_failure():
@@ -656,71 +656,3 @@ def _why_frozen(situation: Situation) -> str | None:
         return None
     witness = ahead[0] if ahead else "A node or a controller"
     return f"{witness} has seen a later state than the store holds. Nothing may change."
-
-
-class _StepTiming:
-    """When the planner takes its next step: at once on any news, and otherwise every tick."""
-
-    def __init__(self, policy: Policy) -> None:
-        self._policy = policy
-        self._last_step_s = -float("inf")
-        self._looked_at_all_s = -float("inf")
-        self._seen_news: int | None = None
-        self._seen_mishaps: int | None = None
-        self._not_before_s = -float("inf")
-        self._lull_awaited_since_s: float | None = None
-        self._step_may_take_s = policy.commits_wait_s
-        self.is_planners_turn = True
-
-    def note_step(self, situation: Situation) -> bool:
-        """Note that a step begins, and say whether it is to look at all deployments."""
-        self._last_step_s = situation.now_s
-        self._seen_news = situation.observed.news
-        self._lull_awaited_since_s = None
-        self.is_planners_turn = False
-        is_recent = self._looked_at_all_s <= situation.now_s < self._looked_at_all_s + self._policy.tick_s
-        if is_recent and situation.observed.mishaps == self._seen_mishaps:
-            return False
-        self._looked_at_all_s, self._seen_mishaps = situation.now_s, situation.observed.mishaps
-        return True
-
-    def note_routes(self) -> None:
-        self._seen_news = None
-
-    def has_step_lasted(self, now_s: float, seconds: float) -> bool:
-        return now_s >= self._last_step_s + seconds
-
-    def note_dropped_step(self) -> None:
-        self._seen_news, self._seen_mishaps, self._not_before_s = None, None, -float("inf")
-        self.is_planners_turn = True
-
-    def has_step_overstayed(self, now_s: float) -> bool:
-        return now_s > self._last_step_s + self._step_may_take_s
-
-    def note_overstay(self) -> None:
-        """Let the requests go first. The next step gets longer, so that even a very slow one ends."""
-        self._step_may_take_s *= 2
-        self.is_planners_turn = False
-
-    def note_finished_step(self) -> None:
-        """Come back gradually, since a short step may lie between two slow ones."""
-        self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
-
-    def note_commits(self, situation: Situation, count: int) -> None:
-        """Give requests that queued behind a step as long as it took, so that they share the next wave."""
-        if count > 1 and not self.is_planners_turn and not Damage(situation).hit:
-            took_s = situation.now_s - self._last_step_s
-            self._not_before_s = situation.now_s + min(took_s, self._policy.longest_batching_s)
-        self._seen_news = None
-        self.is_planners_turn = True
-
-    def due_s(self, situation: Situation) -> float:
-        policy, now_s = self._policy, situation.now_s
-        if situation.observed.is_amid_failures(now_s, policy):
-            # Routes made on half the news of a mass failure cross the other half, and only delay good ones.
-            if self._lull_awaited_since_s is None:
-                self._lull_awaited_since_s = now_s
-            lull_s = max(situation.observed.down.values()) + policy.lull_s
-            return min(lull_s, self._lull_awaited_since_s + policy.longest_wait_for_a_lull_s)
-        has_news = situation.observed.news != self._seen_news
-        return max(self._not_before_s, now_s if has_news else self._looked_at_all_s + policy.tick_s)

@@ -5,7 +5,6 @@ An edit, a drain, a repair, a deletion and an undo all come down to this. `need_
 """
 
 import enum
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -16,7 +15,6 @@ from tasuki.forwarding.packets import TAGS
 from tasuki.place import (
     GENERATIONS,
     TOLERANCE_MBPS,
-    Occupancy,
     Routing,
     is_overloaded,
     most_route_entries,
@@ -26,7 +24,7 @@ from tasuki.place import (
 from tasuki.rollout import buffering, custody, rest, schedule, standbys
 from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.hardware.misfits import is_outdated
-from tasuki.rollout.indexed import difference, differences
+from tasuki.rollout.indexed import difference
 from tasuki.rollout.jobs import ForJob, Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.links import is_severed
@@ -36,7 +34,7 @@ from tasuki.rollout.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.run_states import RunState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
-from tasuki.rollout.sums import Charges, others_of
+from tasuki.rollout.sums import others_of, still_fits
 
 BANKS = 2
 MOST_BYTECODE_PPS = 10_000
@@ -606,9 +604,7 @@ class Router:
         self._may_wait = may_wait
         self._batch = RouteBatch({}, ())
         self._answers: Mapping[str, Routing] = {}
-        self._avoided: dict[
-            str, frozenset[str]
-        ] = {}  # What was away when the routes were ordered.
+        self._avoided: dict[str, frozenset[str]] = {}  # What was away when the routes were ordered.
 
     @staticmethod
     def prepared(
@@ -636,7 +632,7 @@ class Router:
 
     @staticmethod
     def order(situation: Situation, deployments: Sequence[Deployment]) -> bool:
-        """Order what `prepared` would wait for. Say whether to leave these deployments until that has come."""
+        """Order what `prepared` would wait for. Say whether these deployments should await that."""
         router = Router(_still_lent(situation, deployments), (), may_wait=False)
         jobs, charges = router._jobs(situation, deployments), charges_of(situation.state, router._lenders)
         return situation.memory.orders.order_lacking(jobs, charges)
@@ -818,40 +814,6 @@ def is_a_repair(situation: Situation, deployment: Deployment, release: Release |
 
 def _has_much_demand(release: Release) -> bool:
     return sum(row.pps for row in release.chain.service.demand) >= MOST_BYTECODE_PPS
-
-
-def still_fits(
-    routing: Routing,
-    deployment: str,
-    capacity_mbps: Mapping[tuple[str, str], float],
-    *,
-    before: Charges,
-    now: Charges,
-) -> bool:
-    """Say whether each link of a routing that others have taken since has room for all loads and backups.
-
-    Backups that were short of room anyway would be so again, and then only the loads count.
-    """
-    backups_fitted = all(warning.code != "backup_capacity" for warning in routing.warnings)
-    own = routing.load.keys() | routing.spare_load.keys()
-    growth, spare_growth = (defaultdict[tuple[str, str], float](float) for _ in range(2))
-    for name in sorted(differences(before, now).keys() - {deployment}):
-        for sign, charge in ((-1, before.get(name)), (1, now.get(name))):
-            for grown, load in ((growth, charge.load), (spare_growth, charge.spare_load)) if charge else ():
-                for link in own.intersection(load):
-                    grown[link] += sign * load[link]
-    contested = {link for link, mbps in growth.items() if mbps > TOLERANCE_MBPS}
-    if backups_fitted:
-        contested.update(link for link, mbps in spare_growth.items() if mbps > TOLERANCE_MBPS)
-    others = others_of(now, deployment) if contested else Occupancy()
-    for link in contested:
-        taken, mine = others.load.get(link, 0.0), routing.load.get(link, 0.0)
-        if backups_fitted:
-            taken += others.spare_load.get(link, 0.0)
-            mine += routing.spare_load.get(link, 0.0)
-        if mine and taken + mine > capacity_mbps[link] + TOLERANCE_MBPS:
-            return False
-    return True
 
 
 def route_job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:

@@ -22,7 +22,7 @@ from tasuki.place import (
     SidePaths,
 )
 from tasuki.rollout.hardware.records import Machine, Topology
-from tasuki.rollout.indexed import IndexedTable, differ, inverted, mapped
+from tasuki.rollout.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.run_states import RunState
@@ -398,7 +398,7 @@ class Node:
         return frozenset(segment.id for segment in self.pipeline.segments)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Maintenance:
     switches: tuple[str, ...]
     allow_drops: bool
@@ -818,11 +818,12 @@ class State:
 
     def requested(self) -> frozenset[str]:
         """Return the switches that any request for maintenance names."""
-        return frozenset(switch for request in self.maintenance.values() for switch in request.switches)
+        return _named_by(*self.maintenance.values())
 
     def under_maintenance(self) -> frozenset[str]:
         """Return the switches that are to be drained, or to stay so."""
-        return frozenset(switch for switch in self.requested() if not self.node(switch).recalled)
+        requested, recalled = self.requested(), self.nodes.recalled
+        return requested.difference(recalled) if recalled else requested
 
     def may_drop(self) -> frozenset[str]:
         """Return the switches that the operator wants drained even if that cuts flows off."""
@@ -852,6 +853,11 @@ OUTLINED_TABLES = (
     "stops",
 )
 _NEVER_SEEN = Node()
+
+
+@cached_while_alive
+def _named_by(*requests: Maintenance) -> frozenset[str]:
+    return frozenset(switch for request in requests for switch in request.switches)
 
 
 def link_name(a: str, b: str) -> str:

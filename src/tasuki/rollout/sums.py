@@ -4,7 +4,7 @@ from collections.abc import ItemsView, Iterator, Mapping
 from functools import cached_property
 from typing import Any, TypeVar
 
-from tasuki.place import Occupancy
+from tasuki.place import TOLERANCE_MBPS, Occupancy, Routing
 from tasuki.rollout.indexed import IndexedTable, differences
 
 Key = TypeVar("Key")
@@ -85,3 +85,39 @@ def others_of(charges: Charges, deployment: str | None) -> Occupancy:
         route_entries = route_entries.replacing(old.route_entries, new.route_entries)
     _last_total = others, load, spare_load, route_entries
     return Occupancy(load=load, spare_load=spare_load, route_entries=route_entries)
+
+
+def still_fits(
+    routing: Routing,
+    deployment: str,
+    capacity_mbps: Mapping[tuple[str, str], float],
+    *,
+    before: Charges,
+    now: Charges,
+) -> bool:
+    """Say whether each link of a routing that others have taken since has room for all loads and backups.
+
+    Backups that were short of room anyway would be so again, and then only the loads count.
+    """
+    backups_fitted = all(warning.code != "backup_capacity" for warning in routing.warnings)
+    others = others_of(now, deployment)
+    for link in routing.load.keys() | routing.spare_load.keys():
+        taken, mine = others.load.get(link, 0.0), routing.load.get(link, 0.0)
+        if backups_fitted:
+            taken += others.spare_load.get(link, 0.0)
+            mine += routing.spare_load.get(link, 0.0)
+        if mine and taken + mine > capacity_mbps[link] + TOLERANCE_MBPS:
+            growth_mbps, spare_growth_mbps = _growth_mbps(link, deployment, before, now)
+            if max(growth_mbps, backups_fitted * spare_growth_mbps) > TOLERANCE_MBPS:
+                return False
+    return True
+
+
+def _growth_mbps(link: tuple[str, str], besides: str, before: Charges, now: Charges) -> tuple[float, float]:
+    """Say by how much the load and the spare load of all but one deployment have grown on a link."""
+    growth_mbps = spare_growth_mbps = 0.0
+    for name in sorted(differences(before, now).keys() - {besides}):
+        old, new = before.get(name, _NOTHING), now.get(name, _NOTHING)
+        growth_mbps += new.load.get(link, 0.0) - old.load.get(link, 0.0)
+        spare_growth_mbps += new.spare_load.get(link, 0.0) - old.spare_load.get(link, 0.0)
+    return growth_mbps, spare_growth_mbps
