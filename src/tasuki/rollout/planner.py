@@ -67,7 +67,9 @@ def step(given: Situation) -> Procedure[State]:
         buffering.sweep(situation)
     if situation.state.stop:  # Repairs let its last packets out. All other work waits for the start.
         return situation.state
-    gives_way = _gives_way(situation, has_laid_repairs=bool(repairs))
+    # Beside repairs other work gets a step only now and then, and must do all that it can in that one.
+    situation.memory.orders.is_open = not (is_repairing := _is_repairing(situation))
+    gives_way = is_repairing and (has_news or _gives_way(situation, has_laid_repairs=bool(repairs)))
     if not (gives_way or restarts.awaiting_a_rack(situation)):
         situation = yield from switches.claim(situation, may_wait=_may_wait(situation, has_news=has_news))
         switches.advance(situation)
@@ -222,8 +224,6 @@ def _first_versions_that_wait(situation: Situation) -> set[str]:
 def _gives_way(situation: Situation, *, has_laid_repairs: bool) -> bool:
     """Say whether other work stands back for repairs. It gets a step now and then, even if they never end."""
     memory = situation.memory
-    if not _is_repairing(situation):
-        return False
     if memory.giving_way_since_s is None:
         memory.giving_way_since_s = situation.now_s
     # Each new leader begins that wait afresh, and may not last for as long.

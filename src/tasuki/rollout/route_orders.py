@@ -4,9 +4,10 @@ A step that wants routes *orders* them, and leaves that deployment as it is. The
 decides afresh, on the latest state, and only takes them in place of a search. So no decision is ever made on
 a stale state, and two decisions never have to be merged.
 
-Routes that have arrived are used if they are harmless, and cross nothing that has left since. Otherwise they
-are ordered again. After `_MOST_ORDERS`, or if they do harm, the step searches and waits, as it does for a
-repair. So no deployment starves, and every reason that is given is true of the state that it is stored in.
+Routes that have arrived are used if they are harmless, cross nothing that has left since, and have no flaw
+that what has come back might mend. Otherwise they are ordered again. After `_MOST_ORDERS`, or if they do
+harm, the step searches and waits, as it does for a repair. So no deployment starves, and every reason that is
+given is true of the state that it is stored in.
 """
 
 import math
@@ -15,6 +16,7 @@ from dataclasses import dataclass, replace
 
 from tasuki.place import Occupancy, Routing, is_overloaded
 from tasuki.rollout.route_jobs import RouteBatch, RouteJob
+from tasuki.rollout.state import Release
 
 _MOST_ORDERS = 3
 _KEPT_S = 2.0
@@ -25,6 +27,7 @@ _KEPT_S = 2.0
 class Order:
     """`number` counts the orders since the deployment last got routes. `routing` is None if it has failed."""
 
+    release: Release
     job: RouteJob
     charges: Mapping[str, Occupancy]
     number: int
@@ -53,6 +56,10 @@ class Order:
             return False
         if replace(self.job, outage=new, free_sram_blocks=job.free_sram_blocks) != job:
             return False
+        is_anything_back = not old.nodes | old.draining <= new.nodes | new.draining
+        lacks_a_standby = job.chain.service.copies > 1 and 1 in map(len, routing.holders.values())
+        if is_anything_back and (lacks_a_standby or self.release.is_flawed_on(routing)):
+            return False
         free_then, free_now = self.job.free_sram_blocks or {}, job.free_sram_blocks or {}
         if any(free_now.get(each) != free_then.get(each) for each in routing.cells_only.values()):
             return False
@@ -60,11 +67,12 @@ class Order:
 
 
 class RouteOrders:
-    """One leader's, with one at most for each deployment."""
+    """One leader's, with one at most for each deployment. Unless it `is_open`, steps search and wait."""
 
     def __init__(self) -> None:
         self._orders: dict[str, Order] = {}
         self._unsent: list[Order] = []
+        self.is_open = True
 
     def __contains__(self, deployment: str) -> bool:
         return deployment in self._orders
@@ -76,15 +84,21 @@ class RouteOrders:
         order = self._orders.get(job.deployment)
         return order if order and order.serves(job) else None
 
-    def order_lacking(self, jobs: Collection[RouteJob], charges: Mapping[str, Occupancy]) -> bool:
+    def order_lacking(
+        self, jobs: Collection[tuple[Release, RouteJob]], charges: Mapping[str, Occupancy]
+    ) -> bool:
         """Order the routes that these jobs still lack. Say whether their decision should await any."""
-        lacking = [(job, self._orders.get(job.deployment)) for job in jobs if not self.serving(job)]
-        answered = [order for _, order in lacking if order and not order.is_under_way]
-        if any(order.is_in_vain or order.number >= _MOST_ORDERS for order in answered):
+        lacking = [
+            (release, job, self._orders.get(job.deployment)) for release, job in jobs if not self.serving(job)
+        ]
+        answered = [order for _, _, order in lacking if order and not order.is_under_way]
+        if not self.is_open or any(order.is_in_vain or order.number >= _MOST_ORDERS for order in answered):
             return False
-        for job, earlier in lacking:
+        for release, job, earlier in lacking:
             if earlier is None or not earlier.is_under_way:
-                self._orders[job.deployment] = Order(job, charges, earlier.number + 1 if earlier else 1)
+                self._orders[job.deployment] = Order(
+                    release, job, charges, earlier.number + 1 if earlier else 1
+                )
                 self._unsent.append(self._orders[job.deployment])
         return bool(lacking)
 

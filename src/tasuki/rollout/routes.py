@@ -19,7 +19,6 @@ from tasuki.place import (
     is_overloaded,
     most_route_entries,
     pairs_without_an_endpoint,
-    single_failures,
 )
 from tasuki.rollout import buffering, custody, rest, schedule, standbys
 from tasuki.rollout.giving_up import is_given_up
@@ -151,7 +150,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
     back = rest.what_is_back(situation, current)
     if not back or (_is_slow_to_close(situation, current) and not harm(NO_ROUTES, current.routing)):
         return False
-    if _is_flawed(current.routing, release) or current.borrows_from:
+    if release.is_flawed_on(current.routing) or current.borrows_from:
         return True
     if situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation):
         return True
@@ -174,14 +173,6 @@ def _is_slow_to_close(situation: Situation, current: Generation) -> bool:
     generations = situation.state.generations_of(current.deployment)
     closing = [each for each in generations if each.stage is Stage.COMMITTED and each is not current]
     return bool(closing) and not any(is_hit(situation, each) for each in closing)
-
-
-def _is_flawed(routing: Routing, release: Release) -> bool:
-    """Say whether routes have a kind of flaw that the release's primary paths do not."""
-    expected = {warning.code for warning in release.placement.warnings}
-    if not single_failures(routing.warnings) <= single_failures(release.placement.warnings):
-        return True
-    return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
 
 
 # For which release
@@ -623,7 +614,7 @@ class Router:
         """
         router = Router(lenders | _still_lent(situation, deployments), step, may_wait=may_wait)
         jobs = [
-            job for job in router._jobs(situation, deployments) if not situation.memory.orders.serving(job)
+            job for _, job in router._jobs(situation, deployments) if not situation.memory.orders.serving(job)
         ]
         if jobs:
             router._batch = RouteBatch(charges_of(situation.state, router._lenders), tuple(jobs))
@@ -637,13 +628,15 @@ class Router:
         jobs, charges = router._jobs(situation, deployments), charges_of(situation.state, router._lenders)
         return situation.memory.orders.order_lacking(jobs, charges)
 
-    def _jobs(self, situation: Situation, deployments: Sequence[Deployment]) -> list[RouteJob]:
+    def _jobs(
+        self, situation: Situation, deployments: Sequence[Deployment]
+    ) -> list[tuple[Release, RouteJob]]:
         jobs = []
         for deployment in deployments:
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     job = route_job(situation, deployment, release)
-                    jobs.append(self._scheduled(situation, release, job) or job)
+                    jobs.append((release, self._scheduled(situation, release, job) or job))
         return jobs
 
     def propose(
@@ -898,7 +891,7 @@ def _missing(
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.
-    if is_makeshift or (_is_flawed(routing, release) and not lacks_only_endpoints):
+    if is_makeshift or (release.is_flawed_on(routing) and not lacks_only_endpoints):
         return away.union(hold_downs)
     usual = set(release.carrying) | schedule.switches_to_rest_on(situation.state, deployment.id)
     for route in release.placement.routes:

@@ -20,6 +20,7 @@ from tasuki.place import (
     Route,
     Routing,
     SidePaths,
+    single_failures,
 )
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
@@ -187,6 +188,13 @@ class Release:
         """Return the paths to keep to while these switches are away."""
         is_detoured = self.detour_routes and not absent.isdisjoint(self.carrying)
         return self.detour_routes if is_detoured else self.placement.routes
+
+    def is_flawed_on(self, routing: Routing) -> bool:
+        """Say whether routes have a kind of flaw that its primary paths do not."""
+        expected = {warning.code for warning in self.placement.warnings}
+        if not single_failures(routing.warnings) <= single_failures(self.placement.warnings):
+            return True
+        return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
 
     @property
     def warnings_on_acknowledgement(self) -> tuple[Reason, ...]:
