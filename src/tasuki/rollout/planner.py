@@ -33,6 +33,7 @@ from tasuki.rollout.routes import Need, Router
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, Stage, State, link_ends
+from tasuki.rollout.switches import Claims
 from tasuki.rollout.walkthrough import unfinished
 
 
@@ -67,15 +68,8 @@ def step(given: Situation) -> Procedure[State]:
         buffering.sweep(situation)
     if situation.state.stop:  # Repairs let its last packets out. All other work waits for the start.
         return situation.state
-    # Beside repairs other work gets a step only now and then, and must do all that it can in that one.
-    situation.memory.orders.is_open = not (is_repairing := _is_repairing(situation))
-    gives_way = is_repairing and (has_news or _gives_way(situation, has_laid_repairs=bool(repairs)))
-    if not (gives_way or restarts.awaiting_a_rack(situation)):
-        situation = yield from switches.claim(situation, may_wait=_may_wait(situation, has_news=has_news))
-        switches.advance(situation)
-        yield from routes.renew(situation, _needs_with_routes_at_hand(situation))
-        if not situation.memory.are_claims_put_off:
-            situation.memory.giving_way_since_s = None
+    if not restarts.awaiting_a_rack(situation):
+        situation = yield from _roll_out(situation, has_news=has_news, has_laid_repairs=bool(repairs))
 
     _forget(situation)
     with situation.containing_faults(None):
@@ -83,6 +77,28 @@ def step(given: Situation) -> Procedure[State]:
         changes.advance(situation)
         moves.advance(situation)
     return situation.state
+
+
+def _roll_out(situation: Situation, *, has_news: bool, has_laid_repairs: bool) -> Procedure[Situation]:
+    """Claim switches and renew routes. Returns the draft to go on with.
+
+    Beside repairs only that goes on which changes nobody else's routes. The rest gets a step now and then,
+    and must do all that it can in that one, so it waits for its routes.
+    """
+    memory, is_repairing = situation.memory, _is_repairing(situation)
+    gives_way = is_repairing and (_gives_way(situation, has_laid_repairs=has_laid_repairs) or has_news)
+    memory.orders.is_open = gives_way or not is_repairing
+    if gives_way:
+        claims = Claims.UNCROSSED
+    else:
+        claims = Claims.ALL if _may_wait(situation, has_news=has_news) else Claims.QUICK
+    if not has_laid_repairs or not gives_way:
+        situation = yield from switches.claim(situation, claims)
+        switches.advance(situation)
+    yield from routes.renew(situation, _needs_with_routes_at_hand(situation, only_flips=gives_way))
+    if claims is Claims.ALL:
+        memory.giving_way_since_s = None
+    return situation
 
 
 def _take_in_reports(situation: Situation, before: State) -> None:
@@ -170,22 +186,25 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
 
 
 def _may_wait(situation: Situation, *, has_news: bool) -> bool:
-    """Say whether a step may do slow work. News goes first, but not until such work starves."""
-    memory = situation.memory
-    if memory.are_claims_put_off or (
-        has_news and situation.now_s < memory.could_wait_s + situation.policy.slow_step_s
-    ):
+    """Say whether a step may do slow work. Commits and flips go first, for a tick at most."""
+    memory, state = situation.memory, situation.state
+    is_awaited = has_news or any(
+        _is_awaited(state, each) for each in state.deployments.keys() & memory.orders
+    )
+    if is_awaited and situation.now_s < memory.could_wait_s + situation.policy.tick_s:
         return False
     memory.could_wait_s = situation.now_s
-    return True
+    return not memory.are_claims_put_off
 
 
-def _needs_with_routes_at_hand(situation: Situation) -> dict[str, Need]:
+def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dict[str, Need]:
     """Order routes for those that need them. Somebody waits for a flip, and nobody for better routes."""
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
     for name, need in sorted(_needs(situation), key=lambda each: not _is_awaited(state, each[0])):
         most = policy.renewals_in_a_step if _is_awaited(state, name) else policy.unawaited_renewals_in_a_step
+        if only_flips and (need is Need.REPAIR or not _is_awaited(state, name)):
+            continue
         is_new = name not in situation.memory.orders
         if name in under_way or len(ready) >= most or (is_new and len(under_way) >= most):
             continue

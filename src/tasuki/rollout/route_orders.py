@@ -11,7 +11,7 @@ given is true of the state that it is stored in.
 """
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki.place import Occupancy, Routing, is_overloaded
@@ -73,6 +73,9 @@ class RouteOrders:
         self._orders: dict[str, Order] = {}
         self._unsent: list[Order] = []
         self.is_open = True
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._orders)
 
     def __contains__(self, deployment: str) -> bool:
         return deployment in self._orders

@@ -4,6 +4,7 @@ A switch begins to drain only together with new routes for all that cross it, an
 It is touched only once it has reported that every entry on it is closed. `lifecycle.py` has the legal moves.
 """
 
+import enum
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import replace
@@ -241,11 +242,18 @@ def _are_flows_waiting(situation: Situation) -> bool:
 # Claiming more of them
 
 
-def claim(situation: Situation, *, may_wait: bool = True) -> Procedure[Situation]:
+class Claims(enum.Enum):
+    """Which switches a step may claim."""
+
+    UNCROSSED = "those to be loaded that no routes cross"
+    QUICK = "those to be loaded that have not been tried in vain, once their detours have been found"
+    ALL = "any, even if the step has to wait for workers"
+
+
+def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situation]:
     """Begin to drain as many more switches as can safely go together. Maintenance goes first.
 
-    Returns the draft to go on with, which may be another than the one that it was given. Unless it
-    `may_wait` for workers, it leaves maintenance, and switches that have been tried in vain, to a later step.
+    Returns the draft to go on with, which may be another than the one that it was given.
     """
     state, wanted = situation.state, wanted_segments(situation.state)
     _end_recalls(situation, wanted)
@@ -263,7 +271,7 @@ def claim(situation: Situation, *, may_wait: bool = True) -> Procedure[Situation
         if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
             del situation.memory.awaiting_rest[switch]
     _forget_unexplained_setbacks(situation, [*ready, *lacking])
-    to_drain = _due(situation, ready) if may_wait else []
+    to_drain = _due(situation, ready) if claims is Claims.ALL else []
     if situation.reprogramming():
         # One that needs its leave to drop must be due at the moment when none is away, however short that is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
@@ -271,7 +279,7 @@ def claim(situation: Situation, *, may_wait: bool = True) -> Procedure[Situation
     if to_drain and lent_releases(situation):
         # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
         return situation
-    situation = yield from _claim_harmless(situation, to_drain, may_wait=may_wait)
+    situation = yield from _claim_harmless(situation, to_drain, claims)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
         to_force = [switch for switch in refused if switch in state.may_drop()]
@@ -289,7 +297,7 @@ def claim(situation: Situation, *, may_wait: bool = True) -> Procedure[Situation
         to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
     elif not to_load:
         to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
-    return (yield from _claim_harmless(situation, to_load, may_wait=may_wait))
+    return (yield from _claim_harmless(situation, to_load, claims))
 
 
 def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
@@ -428,8 +436,10 @@ def _has_waited(situation: Situation, switch: str) -> bool:
     return is_overdue or rest.are_routes_at_rest(situation)
 
 
-def _claim_harmless(situation: Situation, switches: list[str], *, may_wait: bool) -> Procedure[Situation]:
+def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -> Procedure[Situation]:
     """Pick by cheap checks those that might go together, and give routing the last word on them."""
+    if claims is Claims.UNCROSSED:
+        switches = [switch for switch in switches if not situation.state.generations.on(switch)]
     if not switches:
         return situation
     outage = situation.outage()
@@ -447,7 +457,7 @@ def _claim_harmless(situation: Situation, switches: list[str], *, may_wait: bool
             _block(situation, switch, tuple(need.reason for need in unmet))
     if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
         chosen = _with_detours_at_hand(situation, chosen)
-    elif not may_wait:
+    elif claims is not Claims.ALL:
         return situation
     if len(chosen) > 1 and situation.memory.drains.keys().isdisjoint(chosen):
         trial, reasons, _ = yield from _try_claiming(situation, chosen, allow_drops=False)
