@@ -122,12 +122,25 @@ def test_a_pod_that_is_cut_off_for_a_moment_loses_at_most_a_second():
     assert max(lost_after_s(cluster, failed_s), default=0) <= 1
 
 
-def test_a_backlog_that_waits_on_a_leaf_is_not_passed_by_packets_that_an_earlier_repair_holds():
+_ENDS_ALL_LINKS = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A switch that wakes ends all its links, unread packets and all.",
+)
+
+
+@pytest.mark.parametrize("rack_wakes_first", [False, pytest.param(True, marks=_ENDS_ALL_LINKS)])
+def test_a_backlog_that_waits_on_a_leaf_is_not_passed_by_packets_that_an_earlier_repair_holds(
+    rack_wakes_first,
+):
     cluster = begin_a_move("R", earlier_moves=1)
     await_the_commit(cluster)
     send(cluster, 0.1)
     failed_s = cluster.now_s
-    pause(cluster, whole_rack(cluster, "pod2-rack0"), 5)
+    nodes = whole_rack(cluster, "pod2-rack0")
+    first = {"pod2-rack0"} if rack_wakes_first else nodes - {"pod2-rack0"}
+    pause(cluster, nodes, 5)
+    cluster.wiring.turn(cluster.now_s, tick=True, only=first)
     assert not lost_after_s(cluster, failed_s)
 
 

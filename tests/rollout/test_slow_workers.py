@@ -15,6 +15,8 @@ from tasuki.rollout import (
     focus,
     reconciler,
 )
+from tasuki.rollout.route_orders import RouteOrders
+from tasuki.rollout.routes import route_job
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain
@@ -76,6 +78,36 @@ def test_a_repair_does_not_wait_for_the_routes_of_an_edit():
     fail_a_host_and_await_the_repair(cluster, "a")
     slow.finish()
     cluster.until(lambda: cluster.deployment("b").live_version == 2)
+
+
+def test_an_edit_goes_live_while_anothers_routes_are_being_found():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 1))
+    cluster.deploy("b", "x", racks=(-1, -2))
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch) and job.jobs[0].deployment == "b")
+    cluster.submit("b", "x", racks=(-1, -2), entries="new")
+    cluster.until(lambda: slow.held)
+    began_s = cluster.now_s
+    cluster.submit("a", "x", racks=(0, 1), entries="new")
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    assert cluster.now_s < began_s + 2
+    slow.finish()
+    cluster.until(lambda: cluster.deployment("b").live_version == 2)
+    cluster.expect_nothing_lost()
+
+
+def test_routes_are_ordered_again_only_if_one_of_their_own_switches_has_left_meanwhile():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x")
+    release, orders = cluster.leader.state.target(cluster.deployment("a")), RouteOrders()
+    job = route_job(cluster.situation, cluster.deployment("a"), release)
+    assert orders.order_lacking([(release, job)], {})
+    [order] = orders.take_unsent()
+    order.routing, order.answered_s = job.run(cluster.network, {}), cluster.now_s
+    switches, crossed = cluster.fabric.switches.keys(), order.routing.entries.keys()
+    for switch, is_ordered_again in ((min(switches - crossed), False), (min(switches & crossed), True)):
+        later = replace(job, outage=replace(job.outage, draining=frozenset([switch])))
+        assert orders.order_lacking([(release, later)], {}) == is_ordered_again
 
 
 def test_versions_that_are_rehearsed_side_by_side_do_not_count_on_the_same_room():

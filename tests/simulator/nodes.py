@@ -197,8 +197,9 @@ class Wiring:
         for neighbour in list(process.sessions):
             process.leave(neighbour)
 
-    def turn(self, now_s: float, *, tick: bool) -> None:
-        for process in self.rng.sample(list(self.processes.values()), len(self.processes)):
+    def turn(self, now_s: float, *, tick: bool, only: set[str] | None = None) -> None:
+        processes = [each for name, each in self.processes.items() if only is None or name in only]
+        for process in self.rng.sample(processes, len(processes)):
             if not self._runs(process):
                 process.was_paused = True
                 continue

@@ -1,0 +1,57 @@
+"""What is derived step by step equals what a walk of the whole table gives, for any two versions in a row."""
+
+import pickle
+import random
+
+import pytest
+
+from tasuki.place import TOLERANCE_MBPS, Occupancy
+from tasuki.rollout import indexed
+from tasuki.rollout.indexed import IndexedTable, differences, inverted, mapped
+from tasuki.rollout.sums import others_of
+
+
+def versions(rng, draw_record, count):
+    """Yields tables that are copies of any earlier one, as trials are. Some change in place afterwards."""
+    tables = [IndexedTable()]
+    for _ in range(count):
+        table = rng.choice(tables[-5:])
+        if rng.random() < 0.8:
+            tables.append(table := table.copy() if rng.random() < 0.95 else pickle.loads(pickle.dumps(table)))
+        for _ in range(rng.randrange(4)):
+            table.put(f"k{rng.randrange(30)}", draw_record() if rng.random() < 0.7 else None)
+        yield table, rng.choice(tables)
+
+
+@pytest.mark.parametrize("kept_writes", [5, 1000])
+def test_derived_tables_follow_any_version(kept_writes, monkeypatch):
+    monkeypatch.setattr(indexed, "_KEPT_WRITES", kept_writes)
+    rng = random.Random(1)
+    odd_sums = mapped(lambda record: sum(record) if sum(record) % 2 else None)
+    by_member = inverted(lambda record: dict.fromkeys(record, len(record)))
+    for table, other in versions(rng, lambda: rng.sample(range(9), rng.randrange(4)), 1000):
+        changed = {key: table.get(key) for key in {*table, *other} if table.get(key) is not other.get(key)}
+        assert differences(other, table) == changed
+        for each in (table, other):
+            assert odd_sums(each) == {key: sum(record) for key, record in each.items() if sum(record) % 2}
+            members = set().union(*each.values())
+            assert by_member(each) == {m: {k: len(r) for k, r in each.items() if m in r} for m in members}
+
+
+def test_running_sums_do_not_drift_and_never_change():
+    rng, earlier = random.Random(2), []
+
+    def charge():
+        return Occupancy(load={("a", str(n)): rng.uniform(0, 1e4) for n in rng.sample(range(3000), 60)})
+
+    for table, _ in versions(rng, charge, 300):
+        expected = {}
+        for name in table.keys() - {"k1"}:
+            for link, mbps in table[name].load.items():
+                expected[link] = expected.get(link, 0) + mbps
+        load = others_of(table, "k1").load
+        assert load.keys() == expected.keys()
+        assert all(abs(load.get(link) - mbps) < TOLERANCE_MBPS for link, mbps in expected.items())
+        earlier.append((table.copy(), load, dict(load)))
+    for table, load, totals in earlier[::50]:
+        assert dict(others_of(table, "k1").load) == totals == {link: load.get(link) for link in totals}
