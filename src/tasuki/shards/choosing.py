@@ -54,10 +54,11 @@ def choose_sharding(
 
 
 def uncuttable(program: p4.Program) -> set[str]:
-    """Name what a switch knows by its name, what the parser uses, and what has a shard's name taken."""
+    """Name what serves clones or direct meters, what the parser uses, and what has a shard's name taken."""
     tables, names = program.tables(), set(p4.FAN_OUT_TABLES)
     for rates in filter(None, map(rates_table_of, tables.values())):
         names |= {rates, p4.BUCKETS_PREFIX + rates.removeprefix(p4.RATES_PREFIX)}
+    names.update(n for n in program.arrays if p4.is_added(n) and not n.startswith(p4.BUCKETS_PREFIX))
     for state in program.parser.states.values():
         names.update(array for step in state.steps if (array := getattr(step, "array", None)))
     return names | {name.rpartition(p4.SHARD_MARK)[0] for name in (*tables, *program.arrays)}
