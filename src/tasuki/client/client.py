@@ -2,7 +2,8 @@
 
 import time
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import chain
 from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import quote
@@ -163,14 +164,20 @@ class Client:
             )
 
         deadline_s = time.monotonic() + timeout_s
-        while not is_live(deployment := self.deployment(name)):
+        request = Request(
+            "GET",
+            _path("deployments", name),
+            READ_TIMEOUT_S,
+            query={"allow_stale": "true", "until_live": version},
+        )
+        answers = chain([self.deployment(name)], self._watch(api.Deployment, request))
+        while not is_live(deployment := next(answers)):
             if time.monotonic() > deadline_s:
                 raise UnavailableError(
                     f"Version {version} of {name} is acknowledged, but after {timeout_s:.0f} s it still "
                     f"waits for {deployment.waiting_for}. The rollout goes on."
                 )
             on_progress(deployment)
-            time.sleep(POLL_S)
         return deployment
 
     def deployment(self, name: str) -> api.Deployment:
@@ -278,11 +285,12 @@ class Client:
     ) -> api.Maintenance:
         """Until it is ready, or blocked."""
         deadline_s = time.monotonic() + timeout_s
-        while (maintenance := self.maintenance(name)).state == "draining":
+        request = Request("GET", _path("maintenance", name), READ_TIMEOUT_S, query={"wait": "true"})
+        answers = chain([self.maintenance(name)], self._watch(api.Maintenance, request))
+        while (maintenance := next(answers)).state == "draining":
             if time.monotonic() > deadline_s:
                 raise UnavailableError(f"After {timeout_s:.0f} s, {name} is still draining. It goes on.")
             on_progress(maintenance)
-            time.sleep(POLL_S)
         return maintenance
 
     def undrain(self, name: str) -> None:
@@ -437,6 +445,13 @@ class Client:
 
     def _get(self, kind: type[Answer], *parts: str, timeout_s: float = READ_TIMEOUT_S) -> Answer:
         return self._ask(kind, Request("GET", _path(*parts), timeout_s))
+
+    def _watch(self, kind: type[Answer], request: Request) -> Iterator[Answer]:
+        """Repeat a request that the server holds back until it has news. Quick answers are spaced out."""
+        while True:
+            asked_s = time.monotonic()
+            yield self._ask(kind, request)
+            time.sleep(max(0.0, asked_s + POLL_S - time.monotonic()))
 
     def _do(self, method: str, *parts: str) -> None:
         self._transport.send(Request(method, _path(*parts), SOLVE_TIMEOUT_S))

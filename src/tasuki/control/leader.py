@@ -28,6 +28,7 @@ from tasuki.control.saving import Checkpoints, read_cells
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
+from tasuki.control.watches import Watches
 from tasuki.control.workers import Workers
 from tasuki.entries import View
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
@@ -148,6 +149,7 @@ class Leader:
         self.informed = asyncio.Event()
         self.timings = EditTimings()
         self.churn = Churn()
+        self.watches = Watches()
         self.target_compiler = settings.target_compiler
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
@@ -322,9 +324,11 @@ class Leader:
         self._observer.hear_of_writes(self.entries.lagging, self.entries.failing)
         self._observe()
         events, self._inbox = [*self._inbox, reconciler.Reported(self._observed)], []
-        was_frozen = machine.frozen
+        was_frozen, was_stored = machine.frozen, machine.stored
         for event in events:
             self._carry_out(machine.handle(event, self._now_s()))
+        if machine.stored is not was_stored:
+            self.watches.review()
         self.entries.frozen = machine.frozen
         if machine.frozen and not was_frozen:
             await self.term.confirm()  # A deposed leader sees the same, and ends here.

@@ -29,6 +29,7 @@ from tasuki.wire.directory import Directory
 
 LARGEST_DEPLOYMENT_BYTES = 64 << 20
 LARGEST_BODY_BYTES = 1 << 20
+LONGEST_HOLD_S = 1.0
 BODY_TIMEOUT_S = 60.0
 FIND_LEADER_WITHIN_S = 2.0
 """The caller is better off with another orchestrator than with one that is cut off from the store."""
@@ -177,6 +178,15 @@ async def confirmed_leader(request: Request) -> Leader:
     raise HTTPException(307, f"The leader is at {leader}.", {"Location": location})
 
 
+async def hold_until(request: Request, has_happened: Callable[[Situation], bool]) -> RequestContext:
+    """Keep a read waiting for a while, during which the tenant's other reads get its turn."""
+    context: RequestContext = request.scope["context"]
+    leader = context.leader
+    await request.scope["turn"].aclose()
+    await leader.watches.until(lambda: has_happened(leader.situation()), at_most_s=LONGEST_HOLD_S)
+    return replace(context, situation=leader.situation())
+
+
 class GuardedRoute(APIRoute):
     """For the operator and the tenants. FastAPI would read a body of any size before it ran a dependency."""
 
@@ -194,7 +204,8 @@ class GuardedRoute(APIRoute):
             is_read = request.method == "GET"
             async with AsyncExitStack() as held:
                 await held.enter_async_context(context.lasting())
-                await held.enter_async_context(context.server.queues.turn(context.tenant, is_read=is_read))
+                turn = context.server.queues.turn(context.tenant, is_read=is_read)
+                request.scope["turn"] = await held.enter_async_context(turn)
                 if not is_read:  # Nothing may change before the whole request has come.
                     body = as_utf8(await read_body(request, self.largest_body_bytes))
                     if self.body_field:  # Routes that parse their own bodies check them in a worker.

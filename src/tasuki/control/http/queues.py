@@ -21,17 +21,18 @@ class TenantQueues:
         )
 
     @contextlib.asynccontextmanager
-    async def turn(self, tenant: str | None, *, is_read: bool) -> AsyncIterator[None]:
-        """Wait for the tenant's turn. The operator, who is None, never waits."""
+    async def turn(self, tenant: str | None, *, is_read: bool) -> AsyncIterator[contextlib.AsyncExitStack]:
+        """Wait for the tenant's turn, which ends early if the result is closed. The operator is None."""
         if tenant is None:
-            yield
+            yield contextlib.AsyncExitStack()
             return
         if self._under_way[tenant] >= MOST_UNDER_WAY:
             detail = f"A tenant may have {MOST_UNDER_WAY} requests under way. Try again in a second."
             raise HTTPException(429, detail, {"Retry-After": "1"})
         self._under_way[tenant] += 1
         try:
-            async with self._turns[tenant, is_read]:
-                yield
+            async with contextlib.AsyncExitStack() as turn:
+                await turn.enter_async_context(self._turns[tenant, is_read])
+                yield turn
         finally:
             self._under_way[tenant] -= 1

@@ -70,7 +70,9 @@ async def _answer(handler: _Handler, request: Request, name: str) -> Response:
 
 async def _poll(request: Request, name: str) -> api.Document:
     allow_stale = request.scope["query_string"] == _ALLOW_STALE
-    return await deployments.get_deployment(name, await access.admit(request), allow_stale=allow_stale)
+    return await deployments.get_deployment(
+        name, request, await access.admit(request), allow_stale=allow_stale
+    )
 
 
 async def _write(request: Request, name: str) -> api.Document:

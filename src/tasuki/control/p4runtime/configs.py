@@ -28,6 +28,7 @@ _TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Se
 _MESSAGE = "Set by a controller, over P4Runtime."
 _SETTINGS_MESSAGE = "A controller has set a value set, or turned on a meter or a digest."
 _POLL_S = 0.01
+_CHECK_ACCESS_EVERY_S = 0.1
 _BEGUN, _DONE = b"begun", b"done"
 
 
@@ -190,8 +191,11 @@ async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
 
 
 async def until_live(switch: Switch, version: int) -> None:
-    while (switch.deployment.live_version or 0) < version:
-        await asyncio.sleep(_POLL_S)
+    def is_live() -> bool:
+        return (switch.deployment.live_version or 0) >= version
+
+    while not is_live():
+        await switch.leader.watches.until(is_live, at_most_s=_CHECK_ACCESS_EVERY_S)
         switch.require_access()
 
 

@@ -178,7 +178,7 @@ class P4RuntimeServer:
             async with self._turn(holder, method):
                 await relay.forward(method, call, metadata)
 
-    def _turn(self, tenant: str | None, method: Method) -> contextlib.AbstractAsyncContextManager[None]:
+    def _turn(self, tenant: str | None, method: Method) -> contextlib.AbstractAsyncContextManager[object]:
         if method in _NEVER_QUEUED:
             return contextlib.nullcontext()
         return self._server.queues.turn(tenant, is_read=method not in _CHANGES)

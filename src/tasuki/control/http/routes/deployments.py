@@ -3,17 +3,20 @@
 from functools import partial
 from typing import Annotated
 
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Query, Request, Response
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import Context, GuardedRoute, RequestContext
+from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
 from tasuki.errors import NotFoundError
-from tasuki.rollout import Deployment, intent, tenancy, version_key
+from tasuki.rollout import Deployment, Situation, intent, tenancy, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 
 AllowStale = Annotated[bool, Query(description="Answer even with no controller. See `counts_age_s`.")]
+UntilLive = Annotated[
+    int, Query(ge=0, description="Answer once this version is live at every reachable port, or after 1 s.")
+]
 
 
 def _view(context: RequestContext, deployment: Deployment) -> api.Deployment:
@@ -21,10 +24,21 @@ def _view(context: RequestContext, deployment: Deployment) -> api.Deployment:
 
 
 @router.get("/{name}")
-async def get_deployment(name: str, context: Context, allow_stale: AllowStale = False) -> api.Deployment:
+async def get_deployment(
+    name: str, request: Request, context: Context, allow_stale: AllowStale = False, until_live: UntilLive = 0
+) -> api.Deployment:
     """How far its latest version has come, and what has become of its packets."""
+    if until_live:
+        context = await hold_until(request, partial(_is_live_or_gone, context.find(name).id, until_live))
     context = await context.with_fresh_counts(allow_stale=allow_stale)
     return _view(context, context.find(name))
+
+
+def _is_live_or_gone(deployment: str, version: int, situation: Situation) -> bool:
+    now = situation.state.deployments.get(deployment)
+    if now is None or now.target is None:
+        return True
+    return (now.reachable_version or now.live_version or 0) >= version and not now.is_interrupted
 
 
 @router.get("")

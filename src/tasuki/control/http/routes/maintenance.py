@@ -5,11 +5,11 @@ from dataclasses import replace
 from functools import partial
 from typing import Annotated
 
-from fastapi import APIRouter, Path
+from fastapi import APIRouter, Path, Query, Request
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import Context, OperatorRoute
+from tasuki.control.http.access import Context, OperatorRoute, hold_until
 from tasuki.rollout import Situation, State, intent, reconciler, repeats
 from tasuki.rollout.hardware.trial import Verdict
 
@@ -70,8 +70,15 @@ async def _try_links(
 
 
 @router.get("/{name}")
-async def get_maintenance(name: str, context: Context) -> api.Maintenance:
+async def get_maintenance(
+    name: str,
+    request: Request,
+    context: Context,
+    wait: Annotated[bool, Query(description="Answer once it is no longer draining, or after 1 s.")] = False,
+) -> api.Maintenance:
     """Which switches may be powered off, and why others may not."""
+    if wait:
+        context = await hold_until(request, lambda now: views.maintenance(now, name).state != "draining")
     return views.maintenance(context.situation, name)
 
 
