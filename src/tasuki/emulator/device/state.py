@@ -240,7 +240,11 @@ class Device:
         return of_epoch(self.tables.segments[segment].engine.counters(), epoch)
 
     async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
-        """Does nothing if the switch has this pipeline. Like hardware, it never asks if it was drained."""
+        """Does nothing if the switch has this pipeline. Like hardware, it never insists on being drained.
+
+        A switch with open routes checks the pipeline first, and goes on if that does not fit. One with none
+        goes down at once. It then sits out the whole outage even for a pipeline that it rejects.
+        """
         async with self._changing:
             await self._in_service()
             require_current(self.name, self._boot, self._revision, config)
@@ -249,10 +253,15 @@ class Device:
             with self._reporting_rejection(config.revision, authorise):
                 if self._model is None:
                     raise InputError(f"{self.name} is an endpoint, and has no pipeline.")
-                fitting = await in_worker(check_pipeline, config, self._model, self.tables, self._loader)
+                check = functools.cache(
+                    functools.partial(check_pipeline, config, self._model, self.tables, self._loader)
+                )
+                if any(progress.phase < Phase.CLOSED for progress in self.node.progress().values()):
+                    await in_worker(check)
                 authorise()
+                log.info("reprogramming", pipeline=config.pipeline.number)
                 self._empty()
-                self._outage = asyncio.create_task(self._sit_out(fitting, self._model.reprogram_ms / 1000))
+                self._outage = asyncio.create_task(self._sit_out(check, self._model.reprogram_ms / 1000))
                 # A task of its own, since the outage goes on even if the controller dies.
                 await asyncio.shield(self._outage)
 
@@ -270,9 +279,8 @@ class Device:
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
         self.reporter.state_changed()
 
-    async def _sit_out(self, fitting: FittingPipeline, outage_s: float) -> None:
-        log.info("reprogramming", pipeline=fitting.pipeline.number, segments=list(fitting.programs))
-        compiling = asyncio.create_task(in_worker(self._compile, fitting))
+    async def _sit_out(self, check: Callable[[], FittingPipeline], outage_s: float) -> None:
+        compiling = asyncio.create_task(in_worker(lambda: self._compile(check())))
         await asyncio.sleep(outage_s)
         try:
             self.tables = await compiling
