@@ -7,6 +7,7 @@ from itertools import cycle, islice
 
 from tasuki.control.builds import compile_version
 from tasuki.control.request import Request, read_request
+from tasuki.emulator.engine import Segment
 from tasuki.emulator.traffic import Version
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, first_limits
@@ -71,4 +72,4 @@ def _from_scratch(
 def _compile(job: CompileJob, request: Request, last: Compiled | None) -> Compiled | Refusal:
     if last:
         job = replace(job, earlier=(last.build,))
-    return compile_version(job, request, last.blobs if last else {}, lambda _: None)
+    return compile_version(job, request, last.blobs if last else {}, Segment)

@@ -159,3 +159,16 @@ def test_edits_go_back_to_switches_that_earlier_ones_have_left():
     for letter in "abcdefghijklmnopqrst":
         cluster.deploy("a", letter, blocks=8)
     assert len(holders(cluster)) <= 6
+
+
+def test_detours_for_collection_keep_within_a_budget(cluster):
+    cluster.deploy("c", "x", blocks=8, racks=(-1, -4))
+    cluster.leader.reconciler.policy = Policy(
+        stale_kept_for_undo=1, stale_tolerated_share=0, stale_in_a_wave=1, tidying_generations_per_s=1e-6
+    )
+    before = cluster.leader.state
+    crossed = before.current("c").routing.entries.keys() & occupancy(cluster.situation, besides=None).stale
+    for letter in "defghijklmnopqrstuvw":
+        cluster.deploy("a", letter, blocks=8, racks=(0, 1))
+    assert len(crossed) > 1
+    assert len(crossed - holders(cluster)) <= 1

@@ -19,7 +19,9 @@ def run(world: CopyingWorld, seconds: float, *, is_idle: bool = False) -> None:
         world.tick((lambda: None) if is_idle else world.send_packets)
 
 
-def world_with_a_copier(seed: int, copies: int = 1) -> tuple[CopyingWorld, str, str]:
+def world_with_a_copier(
+    seed: int, copies: int = 1, *, is_a_holder: bool = False
+) -> tuple[CopyingWorld, str, str]:
     """Returns it with its one deployment, and a copier that carries that one's packets."""
     setting = tenants.Setting(names="a", copies=(copies,))
     world = CopyingWorld(seed, Weather(edits=0, maintenance=0), fabric=small_clos(), setting=setting)
@@ -28,7 +30,9 @@ def world_with_a_copier(seed: int, copies: int = 1) -> tuple[CopyingWorld, str, 
         world.tick(world._edit)
         world.settle()
         for generation in world.leader.state.generations.values():
-            if copiers := sorted(generation.routing.copiers & generation.routing.carrying):
+            routing = generation.routing
+            wanted = set().union(*routing.holders.values()) if is_a_holder else routing.carrying
+            if copiers := sorted(routing.copiers & routing.carrying & wanted):
                 return world, generation.deployment, copiers[0]
 
 
@@ -124,7 +128,7 @@ def test_a_copiers_late_report_shows_what_was_lost_on_a_link_with_both_ends_out_
 
 def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile():
     """The copier holds a register, so it must drop its routes on its return, before they can close."""
-    world, name, copier = world_with_a_copier(14, copies=2)
+    world, name, copier = world_with_a_copier(14, copies=2, is_a_holder=True)
     assert any(copier in holders for holders in world.leader.state.current(name).routing.holders.values())
     neighbour = busy_neighbour(world, name, copier)
     carrying = world.leader.state.current(name).routing.carrying

@@ -223,7 +223,7 @@ class Plan(Document):
     discarded: dict[str, int] = Field(default_factory=dict)
     """How many written rows it would not keep, by table, action profile or value set."""
     expected_s: float = 0.0
-    """From the acknowledgement until it is live, if nothing else is rolling out."""
+    """From its submission until it is live, if nothing else is rolling out."""
     warnings: tuple[Reason, ...] = ()
     reasons: tuple[Reason, ...] = ()
     grown_values: tuple[GrownValue, ...] = ()

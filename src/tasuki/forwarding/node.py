@@ -116,6 +116,8 @@ class NodeRoutes:
     """How often a packet may be copied before it meets its last register. See `marks.py`."""
     awaits_machine_code: bool = False
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
+    loading: frozenset[str] = frozenset()
+    """The switches that may still be in the outage of a reprogramming. Their silence is no failure."""
 
     def step_of(self, run: Run) -> int:
         """Returns how many segments a packet has run before this one, in all its passes."""

@@ -302,6 +302,7 @@ class Occupancy:
 
     Three more only steer new copies. Others' packets cross those that are `carrying`, and their bypasses
     those in `backups`. One that is `busy` could not begin to load until another reprogramming has ended.
+    `hops_per_s` says how much longer the new routes may be, for each second that their rollout is spared.
     """
 
     stages: Mapping[str, tuple[StageUse, ...]] = field(default_factory=dict)
@@ -314,6 +315,7 @@ class Occupancy:
     carrying: frozenset[str] = frozenset()
     backups: frozenset[str] = frozenset()
     busy: frozenset[str] = frozenset()
+    hops_per_s: float = 0.0
 
     def plus(self, other: "Occupancy") -> "Occupancy":
         """Adds up two occupancies."""

@@ -27,8 +27,10 @@ from tasuki.rollout.jobs import (
     in_worker,
     until,
 )
+from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.making_room import PlannedMove, RoomMaker
 from tasuki.rollout.occupancies import occupancy
+from tasuki.rollout.policy import Policy
 from tasuki.rollout.retries import CutShort, Races, Search, SearchLog
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import (
@@ -181,6 +183,11 @@ class Admission:
         self.candidates = Candidates(now)
         self.compiling = 0
         self.placing = 0
+
+    @property
+    def admitting(self) -> int:
+        """How many versions have been submitted, and are yet to be answered."""
+        return len(self._tenants_by_name)
 
     def submit(self, submission: Submission) -> Procedure[Receipt | Refusal]:
         """Admit a version. A receipt is the acknowledgement, and anything else has changed nothing."""
@@ -576,9 +583,17 @@ class Admission:
             not placing.dry and search.races_lost >= policy.races_before_favour and policy.placers > 1
         )
         for is_last_try in (False, False, True):
+            were_away = self._now().reprogramming()
             attempt = self._place_once(placing, search, sees_rivals=not (placing.dry or is_last_try))
             placement, rivals = yield from self._races.favour(attempt) if is_favoured else attempt
-            if isinstance(placement, Placement) or (yield from were_all_accepted(rivals)):
+            is_first_of_an_edit = not (placing.move or placing.dry or search.races_lost or is_last_try)
+            if (
+                isinstance(placement, Placement)
+                and is_first_of_an_edit
+                and _has_missed_a_wave(self._now(), placing.chain, placement, were_away)
+            ):
+                search.races_lost += 1
+            elif isinstance(placement, Placement) or (yield from were_all_accepted(rivals)):
                 break
         if isinstance(placement, Placement) and not placing.dry:
             yield from self._races.stand_back()
@@ -600,6 +615,21 @@ class Admission:
         finally:
             self.placing -= 1
         return placement, rivals
+
+
+def _has_missed_a_wave(
+    situation: Situation, chain: Chain, placement: Placement, were_away: frozenset[str]
+) -> bool:
+    """Say whether an outage has begun, during a placement, on a switch that then lacks one of its copies.
+
+    To place again takes far less time than to wait for a second outage.
+    """
+    newly_loading = set(situation.switches_in(AdminState.REPROGRAMMING)) - were_away
+    copies = each_copy((chain, placement)) if newly_loading else ()
+    return any(
+        copy.switch in newly_loading and segment.id not in situation.state.node(copy.switch).segments
+        for segment, copy in copies
+    )
 
 
 def find_placement(
@@ -696,7 +726,7 @@ def place_job(
     room = occupancy(situation, besides=deployment)
     return PlaceJob(
         chain,
-        replace(room, pinned=room.pinned | undrainable),
+        replace(room, pinned=room.pinned | undrainable, hops_per_s=_hops_per_s(situation.policy, move)),
         previous=intent.placed(previous),
         serving=intent.placed(serving),
         successor=intent.placed(move.successor if move else None),
@@ -704,6 +734,12 @@ def place_job(
         seed=seed,
         loosely=bool(move and move.loosely),
     )
+
+
+def _hops_per_s(policy: Policy, move: Move | None) -> float:
+    if move is None:
+        return policy.edit_hops_per_s
+    return 0.0 if move.loosely else policy.move_hops_per_s
 
 
 def _worth_making_room_for(tried: list[Build]) -> list[Build]:

@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
-from tasuki.rollout import rehearsal
+from tasuki.rollout import loading_first, rehearsal
 from tasuki.rollout.indexed import differences
 from tasuki.rollout.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.rehearsal import Rehearsed
@@ -51,6 +51,10 @@ class Candidate:
     def hides_a_rollout(self) -> bool:
         """Whether it replaces an unfinished release, which later rehearsals then do not see."""
         return self.before is not None and self.before.serving != self.before.target
+
+    @property
+    def is_an_edit(self) -> bool:
+        return self.before is None or self.before.version != self.after.version
 
     def put_into(self, draft: State) -> None:
         draft.deployments[self.after.id] = self.after
@@ -149,12 +153,14 @@ class Candidates:
         name, granted = candidate.after.id, rehearsal.grants(outlook)
         number = next(self._turns)
 
-        def store(verdict: Rehearsed, situation: Situation) -> State | Refusal:
+        def store(verdict: Rehearsed, ordered: loading_first.Orders, situation: Situation) -> State | Refusal:
             is_overtaken = situation.state.deployments.get(name) != candidate.before
             is_withdrawn = self._by_deployment.get(name) is not candidate
             if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
                 return _OUT_OF_DATE
             decided = _with_verdict(situation.state, decide(situation), verdict)
+            if isinstance(decided, State) and ordered:
+                loading_first.add_to_timeline(replace(situation, state=decided), candidate.after, ordered)
             if isinstance(decided, State) and number > self._latest.number:
                 self._latest = _Turn(number, verdict.schedule)
             elif isinstance(decided, State):
@@ -164,16 +170,25 @@ class Candidates:
         self._by_deployment[name] = candidate
         outcome: State | Refusal = _OUT_OF_DATE
         try:
+            ordered = yield from self._load_first(candidate)
             verdict = yield from in_worker(outlook, partial(_rehearse, candidate))
             if isinstance(verdict, Obstacle):
                 outcome = verdict
             elif (yield from were_all_accepted([rival for rival in rivals if rival.hides_a_rollout])):
-                outcome = yield from commit(partial(store, verdict))
+                outcome = yield from commit(partial(store, verdict, ordered))
             return outcome
         finally:
             candidate.is_accepted = isinstance(outcome, State)
             if self._by_deployment.get(name) is candidate:
                 del self._by_deployment[name]
+
+    def _load_first(self, candidate: Candidate) -> Procedure[loading_first.Orders]:
+        """Have the switches that an edit lacks reprogrammed at once, if they are idle. Return the orders."""
+        subject = candidate.after, candidate.release
+        orders = loading_first.possible_orders(self._now(), *subject) if candidate.is_an_edit else {}
+        if orders and isinstance((yield from commit(partial(loading_first.give_orders, *subject))), State):
+            return orders
+        return {}
 
 
 def were_all_accepted(rivals: Sequence[Candidate]) -> Procedure[bool]:
@@ -221,5 +236,4 @@ def _with_verdict(before: State, decided: State | Refusal, verdict: Rehearsed) -
 def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Rehearsed:
     after = before.draft()
     candidate.put_into(after.state)
-    is_edit = candidate.before is None or candidate.before.version != candidate.after.version
-    return rehearsal.rehearse(before, after, candidate.after, candidate.release, is_edit=is_edit)
+    return rehearsal.rehearse(before, after, candidate.after, candidate.release, is_edit=candidate.is_an_edit)

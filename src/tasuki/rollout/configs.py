@@ -235,6 +235,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         ordered_groups=_ordered_groups(release, generation).get(node, {}),
         copying_steps=_copying_steps(chain) if node in generation.routing.copiers else 0,
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
+        loading=generation.loading,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
 

@@ -23,6 +23,7 @@ from tasuki.forwarding import Export, Import, Page, Phase, Purpose
 from tasuki.forwarding.terms import Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
+from tasuki.rollout import early_routes
 from tasuki.rollout.accounts import book_lost_registers
 from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.situation import Situation, in_words
@@ -199,9 +200,14 @@ def keepers_for(situation: Situation, current: Generation | None, release: Relea
     }
 
 
-def usable_hosts(situation: Situation, current: Generation | None, release: Release) -> Hosts:
-    """Return the copies that could take traffic now. A segment whose cells are out of reach has none."""
-    hosts = situation.hosts(release)
+def usable_hosts(
+    situation: Situation, current: Generation | None, release: Release, back: frozenset[str] = frozenset()
+) -> Hosts:
+    """Return the copies that could take traffic, now or once some switches are `back` from loading.
+
+    A segment whose cells are out of reach has none.
+    """
+    hosts = early_routes.hosts(situation, release, back) if back else situation.hosts(release)
     if not situation.observed.down:
         return hosts
     rows = []

@@ -1,22 +1,26 @@
 """What an edit or a maintenance would do, worked out on a draft that is then thrown away."""
 
+import heapq
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
+from statistics import median_low
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, lacks_room
-from tasuki.rollout import intent, rest, switches, tenancy
+from tasuki.rollout import early_routes, intent, rest, switches, tenancy
 from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.jobs import Compiled, Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.making_room import RoomPlan
+from tasuki.rollout.phases import phases_of
 from tasuki.rollout.situation import Memory, Situation
 from tasuki.rollout.state import Build, Deployment, Release, State
 from tasuki.rollout.upkeep import subject_of, wanted_moves
 
-STEP_S = 0.15
-"""About how long it takes to install a generation, commit it, and see the last one close."""
+_USUAL_GENERATION_S = 0.15
+"""How long it takes to install a generation and flip to it, until some version has been timed."""
+_VERSIONS_TO_LEARN_FROM = 5
 
 Reasons = dict[str, tuple[Reason, ...]]
 
@@ -50,10 +54,32 @@ def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -
                 lacking.add(copy.switch)
                 if not copy.late:  # Late copies are loaded after the flip, and cost no time before it.
                     early.add(copy.switch)
-    waves, expected_s = list(_waves(situation, sorted(early))), STEP_S
+    waves = list(_waves(situation, sorted(early)))
+    expected_s = generation_s = _generation_s(situation.state, chain.name)
     for wave in waves:
-        expected_s += STEP_S + max(situation.fabric.switches[name].model.reprogram_ms for name in wave) / 1000
+        expected_s += max(_time_to_load_s(situation, switch, generation_s) for switch in wave)
     return RolloutForecast(tuple(sorted(lacking)), _crossing(situation, lacking), len(waves), expected_s)
+
+
+def _generation_s(state: State, name: str) -> float:
+    """Return how long the latest versions took to install and flip: the deployment's own, or else anyone's.
+
+    That depends on its rows and registers, and on the machines.
+    """
+    known = state.named(name)
+    timed = [version for version in state.versions.values() if version.arrived_s and version.flipped_s]
+    timed = [version for version in timed if known and version.deployment == known.id] or timed
+    latest = heapq.nlargest(_VERSIONS_TO_LEARN_FROM, timed, key=lambda version: version.acknowledged_s)
+    taken_s = [phases["install"] + phases["flip"] for phases in map(phases_of, latest) if "flip" in phases]
+    return median_low(taken_s) if taken_s else _USUAL_GENERATION_S
+
+
+def _time_to_load_s(situation: Situation, switch: str, generation_s: float) -> float:
+    """Any outage under way must end first, and routes that cross the switch must be replaced."""
+    waiting_s = generation_s if situation.state.generations.on(switch) else 0.0
+    if situation.admin_state(switch) is AdminState.REPROGRAMMING:
+        waiting_s = max(0.0, early_routes.due_s(situation, switch) - situation.now_s)
+    return waiting_s + situation.fabric.switches[switch].model.reprogram_ms / 1000
 
 
 def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:

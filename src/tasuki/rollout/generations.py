@@ -11,11 +11,17 @@ from dataclasses import replace
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.place import TOLERANCE_MBPS
-from tasuki.rollout import accounts, buffering, counters, custody, losses, rest
+from tasuki.rollout import accounts, buffering, counters, custody, early_routes, losses, rest
 from tasuki.rollout.giving_up import is_gone
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
-from tasuki.rollout.routes import NO_ROUTES, is_a_repair, keep_room_of_detour, would_abandon_packets
+from tasuki.rollout.routes import (
+    NO_ROUTES,
+    can_wait_for_an_outage,
+    is_a_repair,
+    keep_room_of_detour,
+    would_abandon_packets,
+)
 from tasuki.rollout.run_states import RunCause, RunState
 from tasuki.rollout.settlement import note_missing_counts
 from tasuki.rollout.situation import Situation
@@ -77,12 +83,19 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         progress = situation.progress(node, pending)
         if not situation.up(node) or (progress and progress.cut):
             return True
-    return not all(map(situation.in_service, pending.routing.lasting - pending.invited))
+    loading = early_routes.still_loading(situation, pending)
+    if loading and not can_wait_for_an_outage(situation, deployment):
+        return True
+    needed = (pending.routing.lasting | pending.loading) - pending.invited - loading
+    return not all(map(situation.in_service, needed)) or early_routes.has_a_rejected_pipeline(
+        situation, pending
+    )
 
 
 def _is_ready(situation: Situation, pending: Generation) -> bool:
     heard = (situation.progress(node, pending) for node in pending.routing.entries.keys() - pending.invited)
-    return all(progress and progress.phase >= Phase.READY for progress in heard)
+    are_back = all(map(situation.in_service, pending.loading))
+    return are_back and all(progress and progress.phase >= Phase.READY for progress in heard)
 
 
 def _is_catching_up(situation: Situation, deployment: Deployment, pending: Generation) -> bool:
@@ -108,7 +121,10 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     forget_saved_cells(situation.state, deployment, keeping=_without_a_standby(situation.state, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
-        moments_s = {"routed_s": pending.created_s, "flipped_s": situation.now_s}
+        outages_end_s = (
+            min(early_routes.due_s(situation, each), situation.now_s) for each in pending.loading
+        )
+        moments_s = {"routed_s": max([pending.created_s, *outages_end_s]), "flipped_s": situation.now_s}
         note_moments(situation, deployment.id, release.version, **moments_s)
         message = f"Traffic flips to version {release.version}, in generation {pending.number}."
         situation.record("flipped", message, deployment=deployment.id, version=release.version)

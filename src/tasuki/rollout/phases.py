@@ -20,7 +20,7 @@ def phases_of(version: Version) -> dict[str, float]:
     ends_s = (
         version.read_s,
         version.split_s,
-        version.acknowledged_s,
+        min(version.acknowledged_s, version.loading_s or version.acknowledged_s),
         version.loading_s,
         version.routed_s,
         version.flipped_s,

@@ -47,6 +47,7 @@ def step(given: Situation) -> Procedure[State]:
     _take_in_reports(situation, before=given.state)
     giving_up.advance(situation)
     links.advance(situation)
+    switches.take_back_loaded(situation)
     for deployment in situation.in_focus():
         with situation.containing_faults(deployment.id):
             generations.advance(situation, deployment)
@@ -286,6 +287,7 @@ def _forget(situation: Situation) -> None:
             del state.versions[key]
         situation.memory.routes.pop(deployment.id, None)
         situation.memory.moves.pop(deployment.id, None)
+        situation.memory.too_early.pop(deployment.id, None)
     for serial in unused_releases(state):
         del state.releases[serial]
     for release in _with_detours(state.releases).values():

@@ -67,6 +67,10 @@ class Policy:
 
     install_timeout_s: float = 30.0
     """A generation that its nodes have not all installed by then is laid afresh."""
+    same_wave_s: float = 0.05
+    """Early routes may cross others' switches whose outage ends this soon after that of their own."""
+    late_after_s: float = 1.0
+    """They are given up once a switch has taken this much longer than its model says."""
     detour_lasts_s: float = 5.0
     """A harmless detour is kept this long, since the next wave may well need it again."""
     wait_for_closing_s: float = 15.0
@@ -110,6 +114,9 @@ class Policy:
     """Processor time for the split of an edit and of a first version. One that does not fit takes longer."""
     queue_search_s: float = 3.0
     """However many first versions wait, their searches together should take about this long."""
+    edit_hops_per_s: float = 40.0
+    move_hops_per_s: float = 4.0
+    """A placement may take this many more hops for each second that its rollout is spared."""
     most_splits: int = 8
     most_placements: int = 24
     """Of one split. Each learns from why the last was turned back."""
@@ -138,6 +145,11 @@ class Policy:
 
     # Upkeep
 
+    improving_generations_per_s: float = 2.0
+    tidying_generations_per_s: float = 0.1
+    """The budgets of better splits, and of shorter routes and garbage collection each: see `budget.py`."""
+    edits_before_upkeep_yields: int = 4
+    """Upkeep begins no rollout while so many edits are on their way, for `stalled_after_s` at most."""
     improve_search_s: float = 12.0
     improve_after_s: float = 10.0
     """A better split is sought once a release is this old."""

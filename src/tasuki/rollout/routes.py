@@ -20,7 +20,7 @@ from tasuki.place import (
     most_route_entries,
     pairs_without_an_endpoint,
 )
-from tasuki.rollout import buffering, custody, rest, schedule, standbys
+from tasuki.rollout import buffering, custody, early_routes, rest, schedule, standbys
 from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
@@ -186,13 +186,39 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
     if deployment.run_state.is_stopping:
         return deployment.serving
     is_ready = coming.serial == deployment.serving or (
-        all(situation.hosts(coming))
+        _has_its_copies(situation, deployment, coming)
         and _has_a_free_bank(situation.state, deployment)
-        and not _awaits_a_copy(situation, deployment, coming)
         and not would_abandon_packets(situation, deployment, coming)
         and coming.serial not in lent_releases(situation, besides=deployment.id)
     )
     return coming.serial if is_ready else deployment.serving
+
+
+def _has_its_copies(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    if _counted_on(situation, deployment, coming):
+        return True
+    return all(situation.hosts(coming)) and not _awaits_a_copy(situation, deployment, coming)
+
+
+def _counted_on(situation: Situation, deployment: Deployment, release: Release | None) -> frozenset[str]:
+    """Return the loading switches that a release's routes may cross, if it is to be routed early."""
+    if release is None or release.serial in (
+        deployment.serving,
+        situation.memory.too_early.get(deployment.id),
+    ):
+        return frozenset()
+    back = early_routes.switches_to_count_on(situation, release)
+    return back if back and can_wait_for_an_outage(situation, deployment) else frozenset()
+
+
+def can_wait_for_an_outage(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether a deployment has routes that do no harm, and may stay as they are."""
+    state, current = situation.state, situation.state.current(deployment.id)
+    if current is None or deployment.run_state is not RunState.RUNNING or state.may_drop():
+        return False
+    if is_a_repair(situation, deployment, state.release(current.release)) or harm(NO_ROUTES, current.routing):
+        return False
+    return not (_has_lost_a_part(situation, current) or is_outdated(state, current))
 
 
 def would_abandon_packets(situation: Situation, deployment: Deployment, coming: Release | None) -> bool:
@@ -440,7 +466,15 @@ def _facts(situation: Situation, deployment: Deployment) -> tuple[object, int | 
 
 def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> Procedure[None]:
     proposal, obstacles = yield from router.propose(situation, deployment)
-    current = situation.state.current(deployment.id)
+    current, coming = situation.state.current(deployment.id), situation.state.next_release(deployment)
+    if (
+        coming
+        and (isinstance(proposal, Refusal) or obstacles or harm(NO_ROUTES, proposal.routing))
+        and _counted_on(situation, deployment, coming)
+    ):
+        # That is no setback. The release gets its routes in the usual way, once its switches are back.
+        situation.memory.too_early[deployment.id] = coming.serial
+        return
     if (
         current
         and need is not Need.FLIP
@@ -735,6 +769,7 @@ class Router:
             borrows_from=borrows_from,
             keepers=custody.keepers_for(situation, state.current(deployment.id), release),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
+            loading=_counted_on(situation, deployment, release) & release.switches.union(routing.entries),
         )
 
     def _scheduled(self, situation: Situation, release: Release, job: RouteJob) -> RouteJob | None:
@@ -811,11 +846,13 @@ def _has_much_demand(release: Release) -> bool:
 
 def route_job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
     """Silent endpoints are routed as if they were there, so that they need no new routes on their return."""
-    outage, current = situation.outage(), situation.state.current(deployment.id)
+    back = _counted_on(situation, deployment, release)
+    outage, current = early_routes.outage(situation, back), situation.state.current(deployment.id)
+    free_blocks = standbys.free_sram_blocks(situation, release)
     return RouteJob(
         deployment=deployment.id,
         chain=release.chain,
-        hosts=custody.usable_hosts(situation, current, release),
+        hosts=custody.usable_hosts(situation, current, release, back),
         primary=release.routes_without(outage.nodes | outage.draining),
         outage=replace(outage, nodes=outage.nodes - situation.silent_endpoints()),
         holders=custody.sources(situation, current, release),
@@ -823,7 +860,8 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,
         side_paths=release.placement.side_paths,
-        free_sram_blocks=standbys.free_sram_blocks(situation, release),
+        # A loading switch has yet to say what its pipeline leaves free.
+        free_sram_blocks=None if free_blocks is None else {**free_blocks, **dict.fromkeys(back, 0)},
     )
 
 
@@ -884,8 +922,8 @@ def _missing(
     is_makeshift: bool,
 ) -> frozenset[str]:
     """Return the nodes and links that the routes would have used, had they been there."""
-    outage, hold_downs = situation.outage(), situation.state.hold_downs
-    away = outage.nodes | outage.draining | avoided
+    outage = early_routes.outage(situation, _counted_on(situation, deployment, release))
+    away, hold_downs = outage.nodes | outage.draining | avoided, situation.state.hold_downs
     ports = release.chain.service.ports
     ports_up = sum(port.endpoint not in outage.nodes for port in ports)
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2

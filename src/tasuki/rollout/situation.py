@@ -16,6 +16,7 @@ from cachetools import LRUCache
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import NodeReport, Phase, Progress
 from tasuki.place import Network, Outage, Routing
+from tasuki.rollout.budget import Budget
 from tasuki.rollout.indexed import IndexedTable, Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
@@ -363,6 +364,10 @@ class Memory:
     """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)
     """By tenant, the first versions that are being admitted."""
+    too_early: dict[str, int] = field(default_factory=dict)
+    """By deployment, the last release for which no harmless early routes were found."""
+    collecting: Budget = field(default_factory=Budget)
+    """For the detours that garbage collection causes."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 

@@ -361,6 +361,8 @@ class Generation:
     """The switches that the operator has given up. One that returns is to drop these routes."""
     awaits_machine_code: bool = False
     """It has more demand than bytecode can be trusted to carry, and is no repair."""
+    loading: frozenset[str] = frozenset()
+    """Those of its switches that were being reprogrammed when it was laid. See `early_routes.py`."""
 
     @property
     def is_usual(self) -> bool:
@@ -390,6 +392,8 @@ class Node:
     ended_boot: str | None = None
     probes: frozenset[str] = frozenset()
     """The neighbours that it is to probe: see `links.py`."""
+    ordered_s: float = 0.0
+    """When it was ordered to load its `pipeline`."""
 
     @property
     def is_restarting(self) -> bool:

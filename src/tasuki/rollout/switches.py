@@ -14,8 +14,9 @@ from typing import NamedTuple
 from scipy.cluster.hierarchy import DisjointSet
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import Phase, Pipeline
+from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
+from tasuki.rollout.budget import generations_to_reprogram
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.indexed import inverted
 from tasuki.rollout.jobs import Procedure, in_worker
@@ -25,6 +26,7 @@ from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
 from tasuki.rollout.room import (
     Wanted,
     lasting_entries,
+    releases_by_host,
     stale_switches,
     wanted_by,
     wanted_segments,
@@ -71,7 +73,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
             situation.transition(switch, Cause.RELEASED)
             continue
         if switch in maintained:
-            if may_take and switch not in maybe_needed and _is_empty(situation, switch):
+            if may_take and switch not in maybe_needed and is_empty(situation, switch):
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
             continue
@@ -80,8 +82,15 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
         is_to_be_loaded = switch in to_collect or _lacks_a_segment(situation, switch, worthwhile)
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
-        elif may_take and _is_empty(situation, switch):
+        elif may_take and is_empty(situation, switch):
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
+
+
+def take_back_loaded(situation: Situation) -> None:
+    """Put switches whose outage has ended in service, so that early routes can be committed in this step."""
+    loading = filter(situation.up, situation.switches_in(AdminState.REPROGRAMMING))
+    if any(situation.observed.reports[switch].generations and situation.loaded(switch) for switch in loading):
+        advance(situation, may_take=False)
 
 
 def reload(situation: Situation, restarted: list[str]) -> None:
@@ -120,7 +129,7 @@ def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
     return list(lacking)
 
 
-def _is_empty(situation: Situation, switch: str) -> bool:
+def is_empty(situation: Situation, switch: str) -> bool:
     """Say whether no packet and no register write can be on a switch, or come to it, nor any cells."""
     if custody.is_keeper(situation, switch) or (
         situation.up(switch) and situation.observed.reports[switch].counting
@@ -174,13 +183,19 @@ def _has_long_lagged(situation: Situation, name: str) -> bool:
     return situation.now_s > pending.created_s + situation.policy.wait_for_rest_s
 
 
+def order_pipeline(
+    situation: Situation, switch: str, segments: Mapping[str, LoadedSegment], cause: Cause
+) -> None:
+    pipeline = Pipeline(situation.state.next_serial(), tuple(segments[name] for name in sorted(segments)))
+    situation.transition(switch, cause)
+    situation.update_node(switch, pipeline=pipeline, ordered_s=situation.now_s)
+
+
 def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
     state = situation.state
     segments = wanted_when_empty(state).get(switch, {})
     added = segments.keys() - situation.loaded(switch)
-    pipeline = Pipeline(state.next_serial(), tuple(segments[name] for name in sorted(segments)))
-    situation.transition(switch, cause)
-    situation.update_node(switch, pipeline=pipeline)
+    order_pipeline(situation, switch, segments, cause)
     if not segments:
         message = f"{switch} holds only retired segments, and is being emptied."
         situation.record("reprogramming", message, switches=(switch,))
@@ -207,6 +222,8 @@ def _finish_loading(situation: Situation, switch: str) -> None:
         # If it lacks yet another segment it must be claimed anew: buffered packets cannot wait for ever.
         if _are_flows_waiting(situation) and switch in situation.reprogramming():
             situation.transition(switch, Cause.NEEDED)
+        elif switch in situation.reprogramming() and switch not in releases_by_host(situation.state.releases):
+            situation.transition(switch, Cause.RELEASED)  # The release that it is for may yet be stored.
     elif report.rejected and report.rejected_revision >= ordered.number:
         _end_loading(situation, switch)
         _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
@@ -346,7 +363,7 @@ def _recall_before_first_routes(situation: Situation) -> None:
         staying = set(filter(situation.in_service, state.under_maintenance() - state.may_drop()))
         for switch, segment in wanted_by(state.release(deployment.serving), state.next_release(deployment)):
             is_lacking = switch in staying and segment.id not in situation.loaded(switch)
-            if is_lacking and _is_empty(situation, switch):
+            if is_lacking and is_empty(situation, switch):
                 message = f"It must first be loaded for {deployment.name}."
                 situation.update_node(switch, recalled=(Reason("rollout", message),), blocked=())
                 situation.memory.drains.pop(switch, None)
@@ -603,9 +620,15 @@ def _crossing(state: State, switches: list[str]) -> list[Deployment]:
     """List the deployments that need new routes if these switches go, in the order in which they get them."""
     crossing = []
     for name in sorted({generation.deployment for generation in state.generations.on(*switches)}):
-        if state.current(name) and not state.generations_of(name)[-1].routing.lasting.isdisjoint(switches):
+        if state.current(name) and _would_lose_a_part(state, state.generations_of(name)[-1], switches):
             crossing.append(state.deployments[name])
     return crossing
+
+
+def _would_lose_a_part(state: State, newest: Generation, switches: list[str]) -> bool:
+    """An early generation takes over only after an outage, so the current one must leave the switches too."""
+    current = state.current(newest.deployment) if newest.loading else None
+    return any(each and not each.routing.lasting.isdisjoint(switches) for each in (newest, current))
 
 
 def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
@@ -697,6 +720,8 @@ def _detour(
     """Install one deployment's routes around the switches, unless there are reasons not to."""
     state = trial.state
     current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
+    if current and before.loading:
+        before = current
     if current and allow_drops and not buffering.is_dropping(trial, current):
         # A silent node may be forwarding as well as ever, and the leave does not cover its registers.
         for node in sorted(current.routing.lasting - current.invited):
@@ -776,7 +801,8 @@ def _to_collect(situation: Situation) -> list[str]:
     in_use = len(state.nodes.with_segments)
     excess = len(stale) - int(policy.stale_tolerated_share * in_use)
     carried, crossed = _crossings(state)
-    needed = _on_detours(state) if excess > 0 else crossed.keys()
+    budget = situation.memory.collecting
+    needed = _in_flux(state) if excess > 0 and budget.allows(situation.now_s) else crossed.keys()
     wave_ms = max(switches[switch].model.reprogram_ms for switch in wave)
     candidates = []
     for switch in stale[: -policy.stale_kept_for_undo]:
@@ -784,7 +810,11 @@ def _to_collect(situation: Situation) -> list[str]:
             candidates.append(switch)
     candidates.sort(key=lambda switch: (switch in situation.memory.drains, carried[switch], crossed[switch]))
     catching_up = min(excess // 2, int(policy.stale_catch_up_share * len(switches)))
-    return candidates[: max(policy.stale_in_a_wave, catching_up)]
+    chosen = candidates[: max(policy.stale_in_a_wave, catching_up)]
+    budget.spend(
+        situation.now_s, generations_to_reprogram(state, chosen), per_s=policy.tidying_generations_per_s
+    )
+    return chosen
 
 
 def _being_collected(situation: Situation) -> frozenset[str]:
@@ -820,12 +850,14 @@ def _is_calm(situation: Situation) -> bool:
     return len(troubled) <= situation.policy.troubled_share * len(situation.fabric.switches)
 
 
-def _on_detours(state: State) -> set[str]:
-    """Return the switches of deployments that already do without a node or a link."""
+def _in_flux(state: State) -> set[str]:
+    """Return the switches of deployments that already do without a node or a link, or are rolling out."""
     switches: set[str] = set()
     for generation in state.generations.values():
-        if generation.missing:
+        deployment = state.deployments[generation.deployment]
+        if generation.missing or deployment.serving != deployment.target:
             switches.update(generation.routing.entries)
+            switches.update(*(each.placement.route_entries for each in state.releases_of(deployment)))
     return switches
 
 

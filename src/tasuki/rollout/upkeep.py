@@ -15,8 +15,9 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room, single_failures
 from tasuki.rollout import intent, rest, spreading, trading
 from tasuki.rollout.admission import Admission, Move, Subject, place_move
+from tasuki.rollout.budget import Budget, generations_to_reprogram
 from tasuki.rollout.hardware.misfits import misfits
-from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker
+from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.situation import Situation
@@ -71,6 +72,7 @@ class Upkeep:
         self._searches = Searches(now().now_s, now().policy)
         self._splits_again: dict[str, _Failures] = {}
         self._tried_to_spread: dict[str, Hashable] = {}
+        self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._last_shortened_s = now().now_s
         # A new leader would otherwise begin with the same deployments as the last one did.
         self._turn_to_shorten = epoch
@@ -299,6 +301,8 @@ class Upkeep:
         are_edits_splitting = self._admission.compiling > len(self._improving)
         if len(self._improving) >= self._most_searches or are_edits_splitting or situation.state.maintenance:
             return None
+        if not self._improving_budget.allows(situation.now_s):
+            return None
         self._searches.follow_mtu(situation.fabric.mtu_bytes)
         return self._searches.next_due(situation.state, situation.now_s, under_way=self._improving)
 
@@ -316,11 +320,24 @@ class Upkeep:
         if old.chain.limits_frames(mtu_bytes) and not new.limits_frames(mtu_bytes):
             why = f"Another split takes frames of {new.tenant_mtu_bytes(mtu_bytes)} bytes."
         if why:
+            yield from self._yield_to_edits()
             move = Move(old, self._now().switches_to_avoid())
             try:
-                yield from self._rearrange(deployment, move, why, compiled, may_wait=False)
+                outcome = yield from self._rearrange(deployment, move, why, compiled, may_wait=False)
             except ConflictError:
                 self._searches.take_back(deployment.id)
+            else:
+                per_s = situation.policy.improving_generations_per_s
+                self._improving_budget.spend(self._now().now_s, _cost(outcome, deployment.id), per_s=per_s)
+
+    def _yield_to_edits(self) -> Procedure[None]:
+        deadline_s = self._now().now_s + self._now().policy.stalled_after_s
+        yield from until(lambda: self._now().now_s > deadline_s or not self._are_edits_crowding())
+
+    def _are_edits_crowding(self) -> bool:
+        situation = self._now()
+        acknowledged = sum(map(situation.state.awaits_flip, situation.state.deployments.values()))
+        return self._admission.admitting + acknowledged >= situation.policy.edits_before_upkeep_yields
 
     # Copies that fail together
 
@@ -348,13 +365,16 @@ class Upkeep:
 
     def _next_to_shorten(self, situation: Situation) -> str | None:
         is_too_soon = 0 <= situation.now_s - self._last_shortened_s < situation.policy.shorten_every_s
-        if is_too_soon or not situation.state.deployments:
+        if is_too_soon or not (
+            situation.state.deployments and self._shortening_budget.allows(situation.now_s)
+        ):
             return None
         self._last_shortened_s = situation.now_s
         self._turn_to_shorten += 1
         names = sorted(situation.state.deployments)
         name = names[self._turn_to_shorten % len(names)]
-        return name if not self._moving and release_at_rest(situation, name) else None
+        is_busy = self._moving or self._are_edits_crowding()
+        return name if not is_busy and release_at_rest(situation, name) else None
 
     def _shorten(self, name: str) -> Procedure[None]:
         """Try once. If the gate turns the placement back, others are busy and come first."""
@@ -366,7 +386,20 @@ class Upkeep:
         new = yield from in_worker(situation, partial(place_move, name, move))
         if isinstance(new, Placement) and (why := shortening(old, new, situation.policy)):
             decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
-            yield from self._admission.candidates.accept(name, decide)
+            outcome = yield from self._admission.candidates.accept(name, decide)
+            per_s = situation.policy.tidying_generations_per_s
+            self._shortening_budget.spend(self._now().now_s, _cost(outcome, name), per_s=per_s)
+
+
+def _cost(outcome: State | Refusal, deployment: str) -> int:
+    """Count the generations that the rollout of a release which has just been stored will take."""
+    if isinstance(outcome, Refusal):
+        return 0
+    copies = outcome.target(outcome.deployments[deployment]).copies()
+    lacking = {
+        copy.switch for segment, copy in copies if segment.id not in outcome.node(copy.switch).segments
+    }
+    return 1 + generations_to_reprogram(outcome, lacking)
 
 
 def subject_of(state: State, deployment: Deployment, release: Release) -> Subject:

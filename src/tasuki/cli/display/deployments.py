@@ -240,7 +240,7 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
             ("segments", change(lambda each: each.segments)),
             ("switches to drain", few(shown.switches_to_drain) or "none"),
             ("detoured", few(shown.detoured) or "nobody"),
-            ("live in", f"about {shown.expected_s:g} s{waves}"),
+            ("live in", f"about {shown.expected_s:.1f} s{waves}"),
         )
     )
     for move in shown.moves:

@@ -30,6 +30,10 @@ class Blobs:
             contents[name] = content
         return contents
 
+    def prefetch(self, digests: Iterable[str]) -> None:
+        for name in digests:
+            self._future(name)
+
     def arrived(self, name: str, content: bytes | None) -> None:
         if content is not None and digest(content) != name:
             content = None

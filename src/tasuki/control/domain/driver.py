@@ -59,12 +59,14 @@ class Driver:
         self._config_changed = asyncio.Event()
         self._client: NodeClient | None = None
         self._dialled = asyncio.Event()
-        self._outranked = False
+        self._outranked = self._is_reprogramming = False
         self._feeds: asyncio.Queue[bytes] = asyncio.Queue(_MOST_QUEUED_FEEDS)
 
     def configure(self, config: Configure) -> None:
         self._routes = routes_of(config, self._routes)
         self._config = config
+        if self._is_reprogramming:  # The banks are then at hand when the outage ends.
+            self._around.blobs.prefetch(key.digest for each in self._routes.values() for key in each.banks)
         self._config_changed.set()
 
     def feed(self, encoded: bytes) -> None:
@@ -181,8 +183,14 @@ class Driver:
         routes, blobs = self._routes, self._around.blobs
         if pipeline := holdings.pipeline_to_load(config):
             programs = await blobs.get(segment.program for segment in pipeline.segments)
-            await client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
+            self._is_reprogramming = True
+            try:
+                await client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
+            finally:
+                self._is_reprogramming = False
             holdings.note_loaded(config, pipeline)
+            if self._config is not config:  # Routes have come during the outage, and are awaited.
+                return
         contents = await blobs.get(key.digest for key in holdings.banks_to_add(config, routes))
         for order in holdings.cells_to_restore(config, routes):
             await client.ask(order)

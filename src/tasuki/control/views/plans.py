@@ -7,7 +7,10 @@ from tasuki.place import Chain, Placement
 from tasuki.rollout import PlannedMove, Proposal, Situation, forecast
 
 
-def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: str | None) -> api.Plan:
+def plan(
+    situation: Situation, name: str, outcome: Proposal | Refusal, tenant: str | None, admission_s: float
+) -> api.Plan:
+    """`admission_s` is how long the dry run took. A submission would do the same work."""
     fabric, known = situation.fabric, situation.state.named(name)
     target = situation.state.target(known) if known else None
     present = api.Plan(
@@ -20,6 +23,7 @@ def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: s
         return present.model_copy(update={"reasons": reasons(outcome.reasons)})
     chain, placement = outcome.build.chain, outcome.placement
     rollout = forecast.forecast_rollout(situation, chain, placement)
+    moves = [forecast.forecast_rollout(situation, m.compiled.build.chain, m.placement) for m in outcome.moves]
     return present.model_copy(
         update={
             "after": _footprint(fabric, chain, placement),
@@ -27,7 +31,7 @@ def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: s
             "detoured": tuple(sorted(d.name for d in rollout.detoured if tenant in (None, d.tenant))),
             "moves": tuple(_move(situation, move, tenant) for move in outcome.moves),
             "waves": rollout.waves,
-            "expected_s": round(rollout.expected_s, 1),
+            "expected_s": round(admission_s + sum(each.expected_s for each in (*moves, rollout)), 2),
             "warnings": reasons((*outcome.build.lost_cells, *chain.warnings, *placement.warnings)),
         }
     )

@@ -137,10 +137,12 @@ class NodeMachine:
         generation = self._add(routes)
         self._invite(generation)
         for neighbour in generation.live_neighbours():
-            self._traffic.send(neighbour, Bind(generation.number))
+            # Of two loading neighbours, neither knows which is back first, so both try.
+            if neighbour not in generation.loading or self._name in routes.loading:
+                self._traffic.send(neighbour, Bind(generation.number))
         for neighbour in generation.live_neighbours():
             if (early := self._offered[neighbour].pop(generation.number, None)) is not None:
-                generation.unbound.remove(neighbour)
+                self._hear_bind(neighbour, generation)
                 for message in early:
                     self._custody.receive(neighbour, message)
 
@@ -179,7 +181,9 @@ class NodeMachine:
         commit = self._committed[deployment] = Commit(deployment, generations, invited)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
-        for neighbour in sorted({n for generation in held for n in generation.listeners()}):
+        for neighbour in sorted(
+            {n for generation in held for n in generation.listeners() if n not in generation.loading}
+        ):
             self._traffic.send(neighbour, commit)
         for generation in held:
             if generation.awake and not generation.superseded:
@@ -720,7 +724,7 @@ class NodeMachine:
     ) -> None:
         phase = generation.phase
         if isinstance(message, Bind):
-            generation.unbound.discard(neighbour)
+            self._hear_bind(neighbour, generation)
         elif isinstance(message, Unbind):
             self._rebinding.give_up(generation, neighbour)
         elif not generation.outbound[neighbour]:
@@ -728,6 +732,14 @@ class NodeMachine:
         self._awaited = None
         if generation.phase != phase:
             self._note_change()
+
+    def _hear_bind(self, neighbour: str, generation: Generation) -> None:
+        """A neighbour that is back from its outage gets its answer, and all that has waited for it."""
+        generation.unbound.discard(neighbour)
+        if (waiting := generation.loading.pop(neighbour, None)) is not None:
+            self._traffic.send(neighbour, Bind(generation.number))
+            for message in waiting:
+                self._traffic.send(neighbour, message)
 
     def _receive_close(self, neighbour: str, generation: Generation, close: Close) -> None:
         vertex = generation.vertices[close.entry] if 0 <= close.entry < len(generation.vertices) else None

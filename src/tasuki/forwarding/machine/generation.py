@@ -24,7 +24,7 @@ from tasuki.forwarding.entries import (
 )
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.marks import Lanes
-from tasuki.forwarding.messages import Refuse
+from tasuki.forwarding.messages import Refuse, StreamMessage
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
 from tasuki.forwarding.terms import Stamp
@@ -300,6 +300,7 @@ class Generation:
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
     `unjoined` has the far end of each link of an invited endpoint, until that link first comes up.
     `refused` has the hops that want no packets for now, with what they have said.
+    `loading` has each neighbour that is yet to bind after its outage, with the messages that wait for that.
     It `has_invited` if it was committed without some endpoint.
     """
 
@@ -320,6 +321,7 @@ class Generation:
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
         self.unbound = set(self.neighbours)
+        self.loading: dict[str, list[StreamMessage]] = {n: [] for n in self.neighbours if n in routes.loading}
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
         self.awake = self.superseded = self.is_doubted = self.has_invited = self.is_by_invitation = False
@@ -411,12 +413,13 @@ class Generation:
         if self.has_open_edge(neighbour):
             self.cut.add(neighbour)
         self.dead.add(neighbour)
+        self.loading.pop(neighbour, None)
         self.unconfirmed.discard(neighbour)
         self.inbound[neighbour] = self.outbound[neighbour] = 0
 
     def awaited(self) -> Iterator[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
-        yield from self.unbound - self.dead
+        yield from self.unbound.difference(self.dead, self.loading)
         yield from (neighbour for neighbour, step in self.recovering.items() if step is not Recovery.DOWN)
         if self.superseded or not self.open_vertices:
             yield from self.unconfirmed

@@ -50,7 +50,7 @@ class Rebinding:
         if neighbour in generation.recovering:
             self._stop_awaiting(generation, neighbour)
             may_return = True
-        elif neighbour in generation.live_neighbours():
+        elif neighbour in generation.live_neighbours() and neighbour not in generation.loading:
             may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
         else:
             return

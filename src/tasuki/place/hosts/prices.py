@@ -19,7 +19,9 @@ _CROSSING_IN_AN_EDIT = 1.5
 _CROSSING_IN_A_MOVE = 0.3
 _IDLENESS_IN_A_MOVE = 0.1
 _DETOURING_OTHERS = 3.0
-_DRAINING = 0.6
+_DETOUR_S = 0.15
+_LONGEST_WAIT = 60.0
+_SHRINKING_THE_POOL = 1.0
 _BUSY = 8.0
 _SECOND_WAVE = 1.5
 _SMALLEST_POOL = 48
@@ -60,10 +62,17 @@ class Prices:
         else:
             per_crossing, idleness_weight = _CROSSING_IN_AN_EDIT if site.serving else _CROSSING_AT_FIRST, 1.0
         self.base = self.hub + per_crossing * np.sqrt(_crossings(site)) + idleness_weight * _idleness(site)
-        self.second_wave = _SECOND_WAVE
+        self.second_wave, busy = _SECOND_WAVE, 0.0
         if not loosely and _has_a_pool(site):
-            self.base += _waiting(site)
-            self.second_wave = _BUSY
+            self.base += _detours(site) if site.serving else _shrinking_the_pool(site)
+            self.second_wave = busy = _BUSY
+        hops_per_s, outage_s = site.occupancy.hops_per_s, _outages_s(site)
+        shortest_s = outage_s[site.programmable].min(initial=outage_s.max())
+        if site.serving:
+            wave = min(_LONGEST_WAIT, hops_per_s * shortest_s)
+            self.second_wave, busy = max(self.second_wave, wave), busy and max(busy, wave / 2)
+        self.base += busy * network.mask(site.occupancy.busy)
+        self.base += np.clip(hops_per_s * (outage_s - shortest_s), 0, _LONGEST_WAIT)
         self.shared_risk, self.spare_hop = _SHARED_RISK, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):
             # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
@@ -110,15 +119,25 @@ def _has_a_pool(site: Site) -> bool:
     return bool(unused.sum() >= _SMALLEST_POOL)
 
 
-def _waiting(site: Site) -> Vector:
-    """Prices what a rollout would have to wait for. A switch that no route crosses is loaded at once."""
+def _outages_s(site: Site) -> Vector:
+    network = site.network
+    return np.asarray(np.array([model.reprogram_ms / 1000 for model in network.models])[network.model_of])
+
+
+def _detours(site: Site) -> Vector:
+    """Prices the detours that a rollout would wait for. A switch that no route crosses is loaded at once."""
     network, others = site.network, site.occupancy
-    price = _BUSY * network.mask(others.busy)
-    if site.serving:
-        _, placement = site.serving
-        price += _DETOURING_OTHERS * network.mask(others.carrying)
-        price += _DRAINING * network.mask(others.backups.union(placement.route_entries))
-    return np.asarray(price)
+    crossed = others.backups.union(site.serving[1].route_entries if site.serving else ())
+    waiting = others.hops_per_s * _DETOUR_S * network.mask(crossed)
+    return np.asarray(waiting + _DETOURING_OTHERS * network.mask(others.carrying))
+
+
+def _shrinking_the_pool(site: Site) -> Vector:
+    """Prices, for a first version, the switches that no route crosses. Later edits are quickest on those."""
+    network, others = site.network, site.occupancy
+    uplinks = (network.fabric.neighbours.get(port.endpoint, ()) for port in site.chain.service.ports)
+    is_running = others.hops_per_s > 0
+    return np.asarray(is_running * _SHRINKING_THE_POOL * ~network.mask(others.backups.union(*uplinks)))
 
 
 def _idleness(site: Site) -> Vector:

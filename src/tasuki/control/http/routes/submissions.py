@@ -162,7 +162,8 @@ async def _plan(
         tried, replayed = await dry_run(leader, wanted, document), None
     if isinstance(tried.outcome, Proposal):
         earlier.append(tried.outcome)
-    plan = await asyncio.to_thread(views.plan, situation, wanted.name, tried.outcome, tenant)
+    taken_s = 0.0 if replayed else leader.situation().now_s - context.arrived_s  # A replay waits for packets.
+    plan = await asyncio.to_thread(views.plan, situation, wanted.name, tried.outcome, tenant, taken_s)
     more: dict[str, object] = {"discarded": tried.discarded}
     if replayed and plan.after:
         too_big = sum(len(each.frame) > plan.after.tenant_mtu_bytes for each in replayed[1].packets)

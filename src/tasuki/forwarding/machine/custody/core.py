@@ -199,6 +199,8 @@ class Custody:
 
     def end_session(self, neighbour: str) -> None:
         for number, share in self._shares.items():
+            if neighbour in self._traffic.generations[number].loading:
+                continue
             for (sender, tag, goes_back), station in share.stations.items():
                 if sender == neighbour and isinstance(station, Relay):
                     station.lose(Broken(tag, number, goes_back))

@@ -6,7 +6,7 @@ from collections.abc import Container, Mapping
 
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong
+from tasuki.forwarding.messages import Commit, Message, Ping, Pong, StreamMessage
 from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, PIECE_BYTES, PIECE_S, RELEASED, Loop
 
 
@@ -42,6 +42,10 @@ class Links:
 
     def send(self, neighbour: str, item: Batch | Message) -> None:
         """Puts a message or a piece in its deployment's queue for a neighbour."""
+        held = self._generations.get(item.generation) if isinstance(item, StreamMessage) else None
+        if held and neighbour in held.loading and isinstance(item, StreamMessage):
+            held.loading[neighbour].append(item)
+            return
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]
         if isinstance(item, Commit):
             outbox.put(item.deployment, item)
