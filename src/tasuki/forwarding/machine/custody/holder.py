@@ -339,6 +339,9 @@ class Holder:
 
     @property
     def _hears_of_a_runner(self) -> bool:
+        """Whether the other holder runs packets, or is the owner and will do so as soon as it has a base."""
+        if not self.is_owner and any(not (pair.has_base or pair.is_stuck) for pair in self._partners()):
+            return True
         return any(end.peer.runs(self.copies[0].id) for end in self.ends if end.peer and not end.is_broken)
 
     @property
