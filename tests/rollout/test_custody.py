@@ -319,9 +319,13 @@ def move_until_ready(cluster: Scenario, *, has_caught_up: bool) -> set[str]:
 def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has_traffic, has_caught_up):
     cluster = counting_cluster()
     between = move_until_ready(cluster, has_caught_up=has_caught_up)
+    policy = cluster.leader.reconciler.policy
+    if not has_caught_up:  # The leader commits routes whose holders lack cells only once they are overdue.
+        cluster.leader.reconciler.policy = replace(policy, install_timeout_s=0)
     paused_s = cluster.now_s
     fail(cluster, between, "pause")
     cluster.tick(lambda: None)
+    cluster.leader.reconciler.policy = policy
     assert cluster.deployment("a").serving == cluster.deployment("a").target
     if not has_leader:
         cluster.leader, cluster.has_election = None, False

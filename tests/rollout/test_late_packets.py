@@ -111,15 +111,18 @@ def test_a_rack_that_has_missed_two_commits_keeps_its_backlog_for_the_newest_rou
     strict=True, raises=AssertionError, reason="A switch finds its hop and then its backup silent, in turn."
 )
 def test_a_pod_that_is_cut_off_for_a_moment_loses_at_most_a_second():
-    cluster = begin_a_move("xR")
-    await_the_commit(cluster)
-    failed_s = cluster.now_s
-    cut_off(cluster, whole_pod(cluster, "pod2-rack0") | {last_owner(cluster)})
-    send(cluster, 1.5)
-    cluster.wiring.cut.clear()
-    send(cluster, 1)
-    heal(cluster)
-    assert max(lost_after_s(cluster, failed_s), default=0) <= 1
+    for timing in range(24):
+        cluster = begin_a_move("xR")
+        if timing:
+            cluster.rng.seed(timing)
+        await_the_commit(cluster)
+        failed_s = cluster.now_s
+        cut_off(cluster, whole_pod(cluster, "pod2-rack0") | {last_owner(cluster)})
+        send(cluster, 1.5)
+        cluster.wiring.cut.clear()
+        send(cluster, 1)
+        heal(cluster)
+        assert max(lost_after_s(cluster, failed_s), default=0) <= 1
 
 
 _ENDS_ALL_LINKS = pytest.mark.xfail(
