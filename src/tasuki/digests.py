@@ -2,6 +2,13 @@
 
 import hashlib
 
+import xxhash
+
 
 def digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
+
+
+def chunk_name(text: bytes | memoryview) -> str:
+    """Name some rows of one deployment. No other tenant's are compared by it, so a quick hash will do."""
+    return xxhash.xxh3_128_hexdigest(text)

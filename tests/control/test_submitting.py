@@ -275,7 +275,7 @@ async def test_a_streams_watchers_read_on_while_the_tenant_is_over_its_read_rate
     await app.put(PLAIN.keys(route(1, 11)))
     await app.leader.entries.read("app", list_millions)
     assert (await app.http.get(f"{PATH}/entries")).status_code == 429
-    assert await switch_of(app).look(lambda view: view.rows_that_time_out("routes")) == {}
+    assert await switch_of(app).look(lambda view: view.timed_keys_written_after("routes", 0)) == ([], 0)
 
 
 async def test_a_counter_write_that_a_new_leader_repeats_undoes_no_later_one(app):

@@ -13,7 +13,7 @@ async def snapshot_beside(world: Scenario, meanwhile, monkeypatch) -> int:
     """Return the version of a snapshot whose first try fails, after `meanwhile` has happened."""
     tried = []
 
-    async def take(_leader, situation, deployment):
+    async def take(_leader, situation, deployment, _entries_of):
         tried.append(traces.serving(situation, deployment)[1].version)
         if len(tried) == 1:
             meanwhile()

@@ -171,3 +171,12 @@ def test_bad_input_is_an_error_that_names_the_file(tmp_path, spoiled, message):
     )
     assert (done.returncode, plan) == (1, None)
     assert message in done.stderr
+
+
+def test_one_file_that_is_too_large_is_refused_and_the_others_are_placed(tmp_path):
+    with (tmp_path / "huge.json").open("wb") as file:
+        file.truncate((1 << 30) + 1)
+    given = {"a": deployment(10, program(1)), "b": deployment(20, program(1), entries="../huge.json")}
+    _, plan = place(tmp_path, given)
+    assert len(plan["deployments"]) == 1
+    assert "a deployment may have 1,073,741,824" in json.dumps(plan["refused"])

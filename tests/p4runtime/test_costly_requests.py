@@ -21,7 +21,9 @@ from tasuki.control.p4runtime import batches
 from tasuki.control.p4runtime.kinds import kind_of
 from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.pipeline_configs import load_config
-from tasuki.entries import TableEntry, Verb
+from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Verb, View, items
+from tasuki.entries.contents import Columns
+from tasuki.entries.excerpts import Excerpt
 from tasuki.errors import InputError
 from tasuki.p4runtime import value_sets
 from tasuki.p4runtime.pipeline import ValueSet
@@ -187,10 +189,17 @@ async def test_cached_pipelines_are_bounded_by_their_bytes():
     assert loads[-2:] == ["299", "0"]
 
 
+async def run_at_once(job, _tenant):
+    return job()
+
+
 async def test_rows_with_large_groups_are_listed_a_few_at_a_time():
     calls, schema = (p4.Call("answer", (1,)),) * 4096, selecting()[1]
     rows = (TableEntry("table", (p4.Masked(key, 0xFF),), calls=calls) for key in range(30))
-    chunks = [chunk async for chunk in _as_json(Reading(1, 0, (schema, rows)))]
+    held = {items.address_of(row)[1]: items.value_of(0, items.pack(row)) for row in rows}
+    listed = [Columns(Space(Kind.ROW, "table"), list(held), list(held.values()), {})]
+    context = SimpleNamespace(leader=SimpleNamespace(workers=SimpleNamespace(run=run_at_once)), tenant=None)
+    chunks = [chunk async for chunk in _as_json(Reading(1, 0, (schema, listed)), context)]
     assert len(json.loads(b"".join(chunks))["table_entries"]) == 30
     assert max(map(len, chunks)) < 1 << 20
 
@@ -292,15 +301,17 @@ def test_a_graph_that_repeats_long_names_beyond_all_use_is_turned_down(monkeypat
 
 
 async def test_a_trace_that_repeats_long_names_beyond_all_use_is_turned_down(monkeypatch):
-    async def run(job, _tenant):
-        return job()
+    async def snapshot_of(*_, entries_of, **_keys):
+        return await entries_of(None)
 
     step = api.TraceStep(kind="replication", text="n" * (1 << 20))
-    monkeypatch.setattr(traces, "snapshot_of", AsyncMock())
+    monkeypatch.setattr(traces, "snapshot_of", snapshot_of)
     monkeypatch.setattr(
         traces,
         "follow",
-        lambda *_: api.Trace(version=1, generation=1, hops=(), drop=None, steps=(step,) * 64),
+        lambda *_, **_keys: api.Trace(version=1, generation=1, hops=(), drop=None, steps=(step,) * 64),
     )
+    leader = SimpleNamespace(workers=SimpleNamespace(run=run_at_once), entries=AsyncMock())
+    leader.entries.read.return_value.found = Excerpt(View(Schema({}), Contents())), None
     with pytest.raises(InputError, match="over 64 MiB"):
-        await traces.trace(SimpleNamespace(workers=SimpleNamespace(run=run)), None, Mock(), "tenant")
+        await traces.trace(leader, Mock(), Mock(), "tenant")

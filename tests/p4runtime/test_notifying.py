@@ -5,9 +5,10 @@ import itertools
 from finsy.proto import p4i, p4t
 
 from tasuki import p4
-from tasuki.entries import TimedRow
+from tasuki.entries import Contents, Kind, Schema, Space, TimedRow, View, items
 from tasuki.p4runtime.digests import Digest, DigestLists
-from tasuki.p4runtime.idle import WatchedRow, note_counts
+from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
+from tests.support.programs.large_tables import large_program
 
 SECOND_NS = 10**9
 A, B, C = (b"a",), (b"b",), (b"c",)
@@ -56,3 +57,25 @@ def test_a_digest_has_another_layout_if_its_members_have_other_names():
         return Digest.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), types, ()).layout
 
     assert layout("port") == layout("port") != layout("address")
+
+
+def test_a_short_time_out_is_read_at_every_turn_beside_many_long_ones():
+    def item(key: int, timeout_s: int) -> tuple[bytes, bytes]:
+        return items.item_of(p4.Entry((p4.Masked(key, 0xFFFF),), (), 0, timeout_s * SECOND_NS), 0)
+
+    space, schema, (short, _) = Space(Kind.ROW, "big"), Schema.of(large_program(1000)), item(500, 1)
+    contents = Contents({space: dict(item(key, 1 if key == 500 else 3600) for key in range(1000))})
+    view, watch = View(schema, contents), IdleWatch(schema.tables["big"])
+
+    def read_at(now_s: float) -> list[bytes]:
+        watch.find_rows(view, now_s)
+        parts = (
+            watch.next_rows(view, cohort_number=n, most=100, now_s=now_s) for n in watch.due_cohorts(now_s)
+        )
+        return [row.key for rows in parts for row in rows]
+
+    turns = [read_at(now_s) for now_s in range(10)]
+    assert all(keys[0] == short for keys in turns)
+    assert set().union(*turns) == contents.spaces[space].keys()
+    contents.put(space, short, None)
+    assert short not in read_at(10)

@@ -30,7 +30,16 @@ from tasuki.api.deployments import (
     Routes,
     Version,
 )
-from tasuki.api.entries import Entries, Row, TableKey, TableSummary, WriteRequest, Written
+from tasuki.api.entries import (
+    Entries,
+    Row,
+    RowChunk,
+    RowChunks,
+    TableKey,
+    TableSummary,
+    WriteRequest,
+    Written,
+)
 from tasuki.api.fabric import (
     BlockedSwitch,
     BrokenLink,
@@ -186,6 +195,8 @@ __all__ = [
     "Route",
     "Routes",
     "Row",
+    "RowChunk",
+    "RowChunks",
     "Saving",
     "Segment",
     "Software",

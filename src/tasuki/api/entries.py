@@ -33,7 +33,24 @@ class Entries(Document):
 
     version: int
     revision: int
+    counts: dict[str, int] = Field(default_factory=dict)
+    """How many of the `table_entries` each table has."""
     table_entries: list[Row]
+
+
+class RowChunk(Document):
+    """Some rows of a file. `name` is the XXH3-128 of their text, in hexadecimal. That begins with `head`."""
+
+    name: str
+    size_bytes: int
+    head: str
+
+
+class RowChunks(Document):
+    """`digest` is the SHA-256 of a version's own document, with each chunk's name in place of its rows."""
+
+    chunks: tuple[RowChunk, ...]
+    digest: str
 
 
 class TableKey(Document):

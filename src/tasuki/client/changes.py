@@ -1,16 +1,19 @@
 """What differs between two versions of a deployment, by meaning and not by text."""
 
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from tasuki import api, p4
+from tasuki.client.chunks import with_chunks_named
 from tasuki.client.client import Client
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
-from tasuki.p4.limits import MAX_SIZE
+from tasuki.inputs import plain_entries
+from tasuki.json_text import parse_json
+from tasuki.p4.limits import LARGE_ROWS_BYTES, MAX_SIZE
 
 Key = TypeVar("Key", bound=Hashable)
 Thing = TypeVar("Thing")
@@ -42,17 +45,28 @@ class Change:
 
 def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
     """List what a document changes, beside the written rows that it `discards`."""
-    wanted = msgspec.json.decode(body)
     try:
-        latest = client.versions(name)[-1]
+        latest = client.versions(name)[-1].number
     except NotFoundError:
         return []
-    present = msgspec.json.decode(client.document(name, latest.number, with_kept_settings=True))
+    chunks = client.row_chunks(name, latest).chunks if len(body) >= LARGE_ROWS_BYTES else ()
+    shorter = with_chunks_named(body, chunks)
+    shared = [chunk for chunk in chunks if chunk.name.encode() in shorter]
+    wanted = _without_chunks(body, shared)
+    present = _without_chunks(client.document(name, latest, with_kept_settings=True), shared)
     if wanted.get("keep_entries"):
         return changes(present, wanted, keeps_entries=True)
-    return changes(
-        present, wanted, last_file=msgspec.json.decode(client.document(name, latest.number, file=True))
-    )
+    last_file = _without_chunks(client.document(name, latest, file=True), shared)
+    return changes(present, wanted, last_file=last_file, has_all_rows=not shared)
+
+
+def _without_chunks(body: bytes, chunks: Sequence[api.RowChunk]) -> Document:
+    """Parse a document that the cluster has accepted, but for the rows of some chunks."""
+    keys: dict[str, Any] = parse_json(with_chunks_named(body, chunks), "The deployment")
+    if isinstance(entries := keys.get("entries"), dict):
+        rows = [row for row in entries.get("table_entries") or () if not isinstance(row, str)]
+        keys["entries"] = plain_entries({**entries, "table_entries": rows})
+    return keys
 
 
 def discards(plan: api.Plan) -> list[Change]:
@@ -65,8 +79,7 @@ def changes_between(client: Client, name: str, old: int, new: int) -> list[Chang
     """List the differences between two versions. No row is removed by versions that all keep entries."""
 
     def document(number: int) -> Document:
-        read: Document = msgspec.json.decode(client.document(name, number, with_kept_settings=True))
-        return read
+        return _without_chunks(client.document(name, number, with_kept_settings=True), ())
 
     before, after = document(old), document(new)
     keeps_entries = old < new and bool(after.get("keep_entries"))
@@ -77,12 +90,18 @@ def changes_between(client: Client, name: str, old: int, new: int) -> list[Chang
 
 
 def changes(
-    old: Document, new: Document, *, keeps_entries: bool = False, last_file: Document | None = None
+    old: Document,
+    new: Document,
+    *,
+    keeps_entries: bool = False,
+    last_file: Document | None = None,
+    has_all_rows: bool = True,
 ) -> list[Change]:
     """List the differences in program, entries and ports between two documents, with both given inline.
 
     If the new one `keeps_entries`, only its new tables take its rows, and its settings add to the old ones.
     Otherwise its rows are compared with those of the `last_file`, if a controller has made versions since.
+    Unless it `has_all_rows`, some that both have were left out.
     """
     files = last_file or old, new
     programs = [p4.load_program(_taking_rows(each, files), each.get("entries")) for each in files]
@@ -102,7 +121,7 @@ def changes(
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
         *_of_externs(*(p4.load_externs(msgspec.json.encode(each["program"])) for each in (old, new))),
         *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
-        *_of_entries(before, after),
+        *_of_entries(before, after, has_all_rows=has_all_rows),
         *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
     ]
@@ -227,7 +246,7 @@ def _of_settings(old: p4.Settings, new: p4.Settings) -> Iterator[Change]:
     yield from _compare(dict.fromkeys(old.digests), dict.fromkeys(new.digests), "digest", differences)
 
 
-def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
+def _of_entries(old: p4.Entries, new: p4.Entries, *, has_all_rows: bool) -> Iterator[Change]:
     for table in sorted({*old.tables, *new.tables}):
         before, after = old.of(table), new.of(table)
         was = {(row.match, row.priority): (row.calls, row.idle_timeout_ns) for row in before.rows}
@@ -243,8 +262,9 @@ def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
         if before.default != after.default:
             details.append("another default action")
         if details:
-            sign: Literal["-", "~"] = "-" if was and not now else "~"
-            yield Change(sign, f"entries of {table}", f"{', '.join(details)}; {len(now):,} in all")
+            sign: Literal["-", "~"] = "-" if was and not now and has_all_rows else "~"
+            total = f"; {len(now):,} in all" if has_all_rows else ""
+            yield Change(sign, f"entries of {table}", ", ".join(details) + total)
     for register in sorted({*old.presets, *new.presets}):
         if old.presets.get(register) != new.presets.get(register):
             had, given = old.presets.get(register, {}), new.presets.get(register)

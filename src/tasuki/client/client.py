@@ -1,8 +1,10 @@
 """One method for each request of the API. Errors are those of `tasuki.errors`, and `api.RefusedError`."""
 
+import contextlib
 import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from itertools import chain
 from pathlib import Path
 from typing import Self, TypeVar
@@ -12,9 +14,11 @@ import msgspec
 import pydantic
 
 from tasuki import api
+from tasuki.client.chunks import with_chunks_named
 from tasuki.client.transport import Request, Transport
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.p4.limits import LARGE_ROWS_BYTES
 
 READ_TIMEOUT_S = 5.0
 SOLVE_TIMEOUT_S = 180.0
@@ -75,20 +79,40 @@ class Client:
         base_version: int | None = None,
         idempotency_key: str | None = None,
         message: str | None = None,
+        on_progress: Callable[[int, int], object] | None = None,
     ) -> api.Acknowledgement:
-        """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives."""
+        """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives.
+
+        Of a large one, only the rows that the latest version lacks are sent. `on_progress` hears how many
+        bytes are sent, and of how many.
+        """
         key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version, "message": message}
-        return self._ask(
-            api.Acknowledgement, Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
-        )
+        whole = Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
+        return self._send_deployment(api.Acknowledgement, name, replace(whole, on_progress=on_progress))
+
+    def _send_deployment(self, kind: type[Answer], name: str, whole: Request) -> Answer:
+        if whole.body and len(whole.body) >= LARGE_ROWS_BYTES:
+            with contextlib.suppress(NotFoundError):  # There is no such version, or no longer.
+                latest = self.versions(name)[-1].number
+                shorter = with_chunks_named(whole.body, self.row_chunks(name, latest).chunks)
+                if shorter is not whole.body:
+                    query = {**(whole.query or {}), "rows_of": latest}
+                    return self._ask(kind, replace(whole, body=shorter, query=query))
+        return self._ask(kind, whole)
+
+    def row_chunks(self, name: str, version: int) -> api.RowChunks:
+        parts = "deployments", name, "versions", str(version), "chunks"
+        return self._get(api.RowChunks, *parts, timeout_s=SOLVE_TIMEOUT_S)
 
     def version_that_is(self, name: str, body: bytes) -> api.Version | None:
         """Return the latest version if submitting this body would change nothing, not even undo a write."""
         try:
             latest = self.versions(name)[-1]
+            stored = self.row_chunks(name, latest.number) if len(body) >= LARGE_ROWS_BYTES else None
         except NotFoundError:
             return None
-        if latest.digest != digest(body):
+        body = with_chunks_named(body, stored.chunks) if stored else body
+        if (stored or latest).digest != digest(body):
             return None
         replaces = msgspec.json.decode(body).get("keep_entries") is False
         return None if replaces and not latest.has_only_its_file else latest
@@ -123,7 +147,7 @@ class Client:
         """With `replay_s`, it samples the deployment's packets for at most so long, and replays them."""
         query = {} if replay_s is None else {"replay": "true", "replay_s": str(replay_s)}
         path = _path("deployments", name, "plan")
-        return self._ask(api.Plan, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
+        return self._send_deployment(api.Plan, name, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
 
     def explain_document(self, name: str, body: bytes) -> api.Explanation:
         """Explain a deployment that has not been submitted."""
@@ -266,6 +290,15 @@ class Client:
     def entries(self, name: str, *, table: str | None = None) -> api.Entries:
         path = _path("deployments", name, "entries")
         return self._ask(api.Entries, Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
+
+    def stream_entries(self, name: str, *, table: str | None = None) -> tuple[api.Entries, Iterator[api.Row]]:
+        """Return `entries` with no rows yet, and the rows as they come."""
+        path = _path("deployments", name, "entries")
+        lines = chain.from_iterable(
+            self._transport.lines(Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
+        )
+        head = api.Entries.model_validate_json(next(lines) + b"]}")
+        return head, (msgspec.json.decode(line.removesuffix(b",")) for line in lines if line != b"]}")
 
     def tables(self, name: str) -> list[api.TableSummary]:
         return self._get(list[api.TableSummary], "deployments", name, "tables", timeout_s=SOLVE_TIMEOUT_S)

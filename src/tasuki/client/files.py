@@ -28,6 +28,7 @@ def read_deployment(
     name: str | None = None,
     preprocessing: Preprocessing = NO_PREPROCESSING,
     with_tests: bool = True,
+    parses_large_entries: bool = True,
 ) -> tuple[str, bytes]:
     """The name is the one given, or else the file's `name` key, or else the file's own."""
     _check_is_deployment_file(path)
@@ -41,7 +42,7 @@ def read_deployment(
     keys["name"] = name = name or name_of(keys, path)
     if not with_tests:
         keys.pop("tests", None)
-    return name, inline_deployment(keys, path, preprocessing)
+    return name, inline_deployment(keys, path, preprocessing, parses_large_entries=parses_large_entries)
 
 
 def _check_is_deployment_file(path: Path) -> None:

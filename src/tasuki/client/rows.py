@@ -1,8 +1,10 @@
 """Table entries as people write and read them: `dstAddr=10.0.9.0/24 forward port=2`."""
 
+import functools
 import ipaddress
 import re
-from collections.abc import Collection, Iterable, Mapping
+import socket
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 from tasuki import api
@@ -106,13 +108,18 @@ def show_call(call: Mapping[str, Any], table: api.TableSummary) -> str:
 
 def show_value(value: int | str, name: str, bits: int) -> str:
     """Word a value as an address if it looks like one. BMv2 keeps no types, so width and name must tell."""
+    return value if isinstance(value, str) else _wording(name, bits)(value)
+
+
+@functools.lru_cache(maxsize=4096)
+def _wording(name: str, bits: int) -> Callable[[int], str]:
     short_name = name.rpartition(".")[2]
-    if isinstance(value, str) or _NO_ADDRESS_NAME.search(short_name):
-        return str(value)
+    if _NO_ADDRESS_NAME.search(short_name):
+        return str
     if bits == 48:
-        return value.to_bytes(6).hex(":")
+        return lambda value: value.to_bytes(6).hex(":")
     if bits == 128:
-        return str(ipaddress.IPv6Address(value))
+        return lambda value: str(ipaddress.IPv6Address(value))
     if bits == 32 and _IPV4_NAME.search(short_name):
-        return str(ipaddress.IPv4Address(value))
-    return str(value) if bits <= 32 else hex(value)
+        return lambda value: socket.inet_ntoa(value.to_bytes(4))
+    return str if bits <= 32 else hex

@@ -7,12 +7,13 @@ An orchestrator that stands still keeps its connections open. So while an answer
 whether it leads. If it does not say so, the others are asked.
 """
 
+import contextlib
 import socket
 import ssl
 import threading
 import time
 import uuid
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -27,6 +28,7 @@ from tasuki.wire.plain_http import checking_listeners
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
 LOOK_AROUND_EVERY_S = 1.0
+_PIECE_BYTES = 1 << 20
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
 """Probes begin after two idle seconds, and four that go unanswered end the connection."""
 
@@ -48,6 +50,14 @@ class Request:
     query: Mapping[str, str | int | None] | None = None
     idempotency_key: str | None = None
     may_repeat: bool = True
+    is_streamed: bool = False
+    on_progress: Callable[[int, int], object] | None = None
+    """It hears how many bytes of a long body are sent, and of how many."""
+
+    def content(self) -> bytes | Iterator[bytes] | None:
+        if self.on_progress and self.body and len(self.body) > _PIECE_BYTES:
+            return _in_pieces(self.body, self.on_progress)
+        return self.body
 
 
 class _SupersededError(Exception):
@@ -90,6 +100,21 @@ class Transport:
 
     def send(self, request: Request) -> bytes:
         """The body of a success. Any other definite answer is raised, as the error that the server had."""
+        return self._success(request).content
+
+    def lines(self, request: Request) -> Iterator[list[bytes]]:
+        """As `send`, but yield the lines of a long answer as they come, many at a time."""
+        rest = b""
+        try:
+            with contextlib.closing(self._success(replace(request, is_streamed=True))) as response:
+                for piece in response.iter_bytes():
+                    *whole, rest = (rest + piece).split(b"\n")
+                    yield whole
+        except httpx.TransportError as error:
+            raise errors.UnavailableError(f"{self._leader} broke its answer off: {error}.") from None
+        yield [rest]
+
+    def _success(self, request: Request) -> httpx.Response:
         if request.method != "GET" and not request.idempotency_key:
             request = replace(request, idempotency_key=uuid.uuid4().hex)
         first_sent_s, deadline_s, maybe_done = time.time(), None, False
@@ -108,7 +133,7 @@ class Transport:
                     trouble = f"{error} If that user runs the cluster, say so with --api-user."
             else:
                 if response.is_success:
-                    return response.content
+                    return response
                 if not _may_pass(response):
                     raise _error(response)
                 maybe_done |= response.is_server_error
@@ -128,41 +153,45 @@ class Transport:
         headers = {"Idempotency-Key": request.idempotency_key} if request.idempotency_key else {}
         if headers and age_s >= 1:
             headers["Idempotency-Age"] = str(round(age_s))
+        if request.body:
+            headers["Content-Length"] = str(len(request.body))
         query = {key: value for key, value in (request.query or {}).items() if value is not None}
         for _ in range(len(self._origins) + 1):
             sent = self._http.build_request(
                 request.method,
                 f"{self._leader}{request.path}",
-                content=request.body,
+                content=request.content(),
                 params=query,
                 headers=headers,
                 timeout=httpx.Timeout(request.timeout_s, connect=CONNECT_TIMEOUT_S),
             )
-            response = self._answer_to(sent)
+            response = self._answer_to(sent, stream=request.is_streamed)
+            if not response.is_success:
+                response.read()
             if response.status_code != httpx.codes.TEMPORARY_REDIRECT:
                 break
             self._follow(_origin(response.headers.get("Location", "")))
         return response
 
-    def _answer_to(self, request: httpx.Request) -> httpx.Response:
+    def _answer_to(self, request: httpx.Request, *, stream: bool) -> httpx.Response:
         awaited = _origin(str(request.url))
         others = [origin for origin in self._origins if origin != awaited]
         if not others:
-            return self._http.send(request)
-        answer = self._begin(request)
+            return self._http.send(request, stream=stream)
+        answer = self._begin(request, stream=stream)
         while not wait([answer], LOOK_AROUND_EVERY_S).done:
             for origin in () if self._leads(awaited) else others:
                 if not answer.done() and self._leads(origin) and not answer.done():
                     raise _SupersededError(origin)
         return answer.result()
 
-    def _begin(self, request: httpx.Request) -> Future[httpx.Response]:
+    def _begin(self, request: httpx.Request, *, stream: bool) -> Future[httpx.Response]:
         """Send it in a thread that nobody need wait for."""
         answer: Future[httpx.Response] = Future()
 
         def send() -> None:
             try:
-                answer.set_result(self._http.send(request))
+                answer.set_result(self._http.send(request, stream=stream))
             except Exception as error:
                 answer.set_exception(error)
 
@@ -182,6 +211,12 @@ class Transport:
                 "were given for the cluster, so it gets no token. Add it, if you trust it."
             )
         self._leader = origin
+
+
+def _in_pieces(body: bytes, on_progress: Callable[[int, int], object]) -> Iterator[bytes]:
+    for start in range(0, len(body), _PIECE_BYTES):
+        yield body[start : start + _PIECE_BYTES]
+        on_progress(min(start + _PIECE_BYTES, len(body)), len(body))
 
 
 def _keepalive() -> list[tuple[int, int, int]]:

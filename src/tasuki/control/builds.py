@@ -12,6 +12,7 @@ from tasuki.control.inheritance import inherit_arrays, registers_as_cut
 from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
+from tasuki.entries.banks import fit_together, load_bank
 from tasuki.entries.groups import check_groups
 from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
@@ -26,8 +27,6 @@ from tasuki.p4 import (
     Settings,
     drops_later_clones,
     find_omissions,
-    fit_together,
-    load_entries,
     load_externs,
     load_profiles,
     load_segment,
@@ -200,7 +199,7 @@ def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) 
 
 
 def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:
-    entries = load_entries(request.entries, program)
+    entries = request.load_entries(program)
     unused = unused_rows(request.entries, unused_tables({*program.tables(), *left_out}))
     return replace(entries, tables={**entries.tables, **unused})
 
@@ -276,7 +275,7 @@ class _Targets:
             if (_program_digest(text), digest(bank)) not in self._known_to_load:
                 program, target = trial.loaded = trial.loaded or self.compile(segment, load_segment(text))
                 with without_memo():  # A bank spells its rows otherwise than the file does.
-                    target.load_bank(load_entries(bank, program))
+                    target.load_bank(load_bank(bank, program))
 
 
 def _trial_bytes(segment: Segment) -> int:

@@ -5,11 +5,12 @@ import contextlib
 import itertools
 import time
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Generic, TypeVar
 
+import msgspec
 import structlog
 
 from tasuki.control.blobs import Blobs
@@ -27,10 +28,12 @@ from tasuki.entries import (
     View,
     read_write,
 )
-from tasuki.entries.contents import MOST_BYTES
+from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
+from tasuki.entries.documents import read_runs
 from tasuki.entries.items import encode
 from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.merging import Edit, Merged, Mode
+from tasuki.entries.runs import Checked, Run, count_updates
 from tasuki.errors import (
     DeposedError,
     InputError,
@@ -40,12 +43,14 @@ from tasuki.errors import (
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Fed, Feed
+from tasuki.p4 import TableSignature
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX
 from tasuki.rollout import Build, Deployment, Release, Situation, intent
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, compact, writer
-from tasuki.writes.rates import ByteRates
+from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE, ByteRates
+from tasuki.writes.sharded import ShardedLog
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
@@ -58,7 +63,6 @@ _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
 """The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
 
 Found = TypeVar("Found")
-Checked = Sequence[CheckedUpdate | Rejection]
 
 log = structlog.get_logger()
 
@@ -110,15 +114,22 @@ class Entries:
         if len(updates) > MOST_UPDATES:
             raise InputError(f"A write may have {MOST_UPDATES} updates.")
 
+        return await self._write(name, partial(_check_each, updates), how, tenant)
+
+    async def write_runs(
+        self,
+        name: str,
+        runs: Sequence[Run],
+        tables: Mapping[str, TableSignature],
+        how: Write,
+        tenant: str | None,
+    ) -> Written:
+        """As `write`, for updates that were checked against these `tables`."""
+
         async def check(schema: Schema) -> Checked:
-            checked, size_bytes, pace = [], 0, Pace()
-            for update in updates:
-                checked.append(each := schema.check(update))
-                size_bytes += len(each.body or b"") if isinstance(each, CheckedUpdate) else 0
-                if size_bytes > MOST_BYTES:
-                    raise QuotaError(f"A write may have {MOST_BYTES >> 20} MiB, with its groups' weights.")
-                await pace.step()
-            return checked
+            if all(schema.tables.get(name) == tables[name] for name in {run.space.name for run in runs}):
+                return runs
+            return await _check_each((each for run in runs for each in run.unchecked(tables)), schema)
 
         return await self._write(name, check, how, tenant)
 
@@ -140,7 +151,8 @@ class Entries:
             if len(document) <= LARGEST_INLINE_BYTES:
                 return read_write(document, schema)
             packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
-            return CheckedUpdate.decode_all(packed)
+            runs, updates = msgspec.msgpack.decode(packed, type=tuple[list[Run], list[CheckedUpdate]])
+            return runs or updates
 
         repeatable = self._repeatable(document, tenant, idempotency_key)
         if earlier := await self.earlier_answer(name, repeatable, age_s=age_s, where_reachable=True):
@@ -245,6 +257,26 @@ class Entries:
         if revision > writes.feeding.revision:
             await self._wait(writes, live=0)
         return found
+
+    async def shard_finder(
+        self, deployment: Deployment, release: Release, tables: Set[str]
+    ) -> Callable[[str, bytes], int]:
+        """Return what says, for some tables of a release that serves, which shard has the row with a key."""
+        build, writes = release.build, self._writer.deployment(deployment.id)
+        if tables.isdisjoint(build.sharding.tables):
+            return lambda _table, _key: 0
+        for each in writes.feeding.sharded_logs:
+            if each.source is writes.logs.get(build.lineage) and each.tables == build.sharding.tables:
+                await self._give_base(writes, each)
+                await in_steps(each.open(tables))
+                return each.shard_of
+        raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
+
+    async def _give_base(self, writes: DeploymentWrites, sharded: ShardedLog) -> None:
+        name = sharded.catalog
+        catalog = writes.catalogs.get(name) or Catalog.decode(await self._blobs.get(name))
+        if not sharded.has_its_base:
+            sharded.take_base(catalog)
 
     async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
         """Wait until a tenant's rate allows it to have read so many entries."""
@@ -374,10 +406,10 @@ class Entries:
             schema = writes.schema
             updates = await check(schema)
             if not is_charged:
-                if any(isinstance(each, CheckedUpdate) and each.body for each in updates):
+                if any(map(_takes_room, updates)):
                     require_room(self._term, tenant)
                 is_charged = True
-                if wait_s := self._rates.wait_s(payer, len(updates), time.monotonic()):
+                if wait_s := self._rates.wait_s(payer, sum(map(_weight, updates)), time.monotonic()):
                     await asyncio.sleep(wait_s)
             if owed_s := self._byte_rates.owed_s(payer, time.monotonic()):
                 await asyncio.sleep(owed_s)
@@ -396,7 +428,9 @@ class Entries:
                     if how.claim and how.is_a_trial and not written.rejections:
                         self._claims[deployment.id] = how.claim
                     break
-        is_all_rejected = written.rejections and (how.atomic or len(written.rejections) == len(updates))
+        is_all_rejected = written.rejections and (
+            how.atomic or len(written.rejections) == count_updates(updates)
+        )
         has_changed_nothing = how.is_a_trial or is_all_rejected
         live = 0 if has_changed_nothing else written.revision
         ports = await self._wait(writes, live=live, where_reachable=how.where_reachable)
@@ -518,8 +552,7 @@ class Entries:
                 writes = self._writer.deployment(job.deployment)
                 if not any(each is job.log for each in writes.feeding.sharded_logs):
                     return
-                name = job.log.catalog
-                job.log.take_base(writes.catalogs.get(name) or Catalog.decode(await self._blobs.get(name)))
+                await self._give_base(writes, job.log)
             except (NotFoundError, UnavailableError) as error:
                 if job.deployment not in self._state.deployments:
                     return
@@ -538,6 +571,26 @@ class Entries:
         self._woken.set()
 
 
+async def _check_each(updates: Iterable[Update], schema: Schema) -> Checked:
+    checked, size_bytes, pace = [], 0, Pace()
+    for update in updates:
+        checked.append(each := schema.check(update))
+        size_bytes += len(each.body or b"") if isinstance(each, CheckedUpdate) else 0
+        if size_bytes > MOST_BYTES_IN_A_WRITE:
+            raise QuotaError(f"A write may have {MOST_BYTES_IN_A_WRITE >> 20} MiB, with its groups' weights.")
+        await pace.step()
+    return checked
+
+
+def _takes_room(part: CheckedUpdate | Run | Rejection) -> bool:
+    return bool(part.bodies if isinstance(part, Run) else isinstance(part, CheckedUpdate) and part.body)
+
+
+def _weight(part: CheckedUpdate | Run | Rejection) -> int:
+    """Say how many updates it counts as, against its tenant's rate."""
+    return 1 + (len(part.keys) // ROWS_OF_A_RUN_FOR_AN_UPDATE if isinstance(part, Run) else 0)
+
+
 def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
     """With a session, a new version may leave out only those clones that are left out already."""
     names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions)
@@ -546,4 +599,6 @@ def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
 
 def _read_packed(document: bytes, schema: bytes) -> bytes:
     """Parse a write in a worker. Both ways go as MessagePack, which the leader reads ten times faster."""
-    return encode(read_write(document, Schema.decode(schema)))
+    decoded = Schema.decode(schema)
+    runs = read_runs(document, decoded)
+    return encode((runs, []) if runs else ([], read_write(document, decoded)))

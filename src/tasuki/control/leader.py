@@ -11,7 +11,8 @@ import weakref
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Any, TypeVar
+from pathlib import Path
+from typing import Any, TypeVar, cast
 
 import structlog
 
@@ -283,10 +284,12 @@ class Leader:
         """Parse a deployment's document in a worker, where it can harm only its sender's share."""
         return Document(body, await self.workers.run(partial(read_request, name, body), tenant))
 
-    async def read_sent(self, name: str, body: bytes, tenant: str | None) -> Document:
+    async def read_sent(
+        self, name: str, sent: bytes | Path, tenant: str | None, earlier: bytes | None = None
+    ) -> Document:
         """Parse a document that a user has just sent. It may have more forms than a stored one."""
-        request, plain = await self.workers.run(partial(read_sent_request, name, body), tenant)
-        return Document(plain or body, request)
+        request, plain = await self.workers.run(partial(read_sent_request, name, sent, earlier), tenant)
+        return Document(plain or cast(bytes, sent), request)
 
     # The loop
 

@@ -8,17 +8,20 @@ import ipaddress
 import re
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from tasuki import p4
 from tasuki.addresses import host_and_port
+from tasuki.control.file_rows import load_chunked_entries
 from tasuki.digests import digest
+from tasuki.entries.large_files import TextChunk, take_chunks_out, to_store
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
-from tasuki.json_text import whole_if_possible
+from tasuki.json_text import as_utf8, whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.p4runtime.p4info import as_described
@@ -53,10 +56,17 @@ class Request:
     added_params: Mapping[str, Mapping[str, Value]] = field(default_factory=dict)
     key_changes: KeyChanges = field(default_factory=dict)
     tests: bytes | None = None
+    chunks: tuple[TextChunk, ...] = ()
+    """The rows of a large file, which `entries` then lacks."""
 
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
         return with_key_changes(program, self.key_changes)
+
+    def load_entries(self, program: p4.Program) -> p4.Entries:
+        if self.chunks:
+            return load_chunked_entries(self.entries, self.chunks, program)
+        return p4.load_entries(self.entries, program)
 
 
 def read_request(name: str, body: bytes) -> Request:
@@ -67,7 +77,8 @@ def read_request(name: str, body: bytes) -> Request:
         )
     try:
         keys = _decode_keys(body)
-        program, entries = bytes(keys.pop("program", b"")), bytes(keys.pop("entries", b"null"))
+        program = bytes(keys.pop("program", b""))
+        entries, chunks = take_chunks_out(keys.pop("entries", b"null"))
         p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
         changes = bytes(keys.pop("key_changes", b"{}"))
         tests = bytes(keys.pop("tests", b"null"))
@@ -110,13 +121,19 @@ def read_request(name: str, body: bytes) -> Request:
         added_params,
         key_changes,
         None if tests == b"null" else tests,
+        chunks,
     )
 
 
-def read_sent_request(name: str, body: bytes) -> tuple[Request, bytes | None]:
-    """Read a document that a user has just sent. Also return the body to store, unless that is the same."""
-    plain = plain_request(body)
-    return read_request(name, plain), None if plain is body else plain
+def read_sent_request(
+    name: str, sent: bytes | Path, earlier: bytes | None = None
+) -> tuple[Request, bytes | None]:
+    """Read a document that a user has just sent. Also return the body to store, unless that is the same.
+
+    A long one comes in a file. Its rows may name the chunks of an `earlier` stored document.
+    """
+    plain = to_store(as_utf8(sent.read_bytes()) if isinstance(sent, Path) else sent, plain_request, earlier)
+    return read_request(name, plain), None if plain is sent else plain
 
 
 def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tuple[str | None, int | None]:

@@ -12,14 +12,20 @@ rows         entries as their writer thinks of them
 merging      which entries a new version starts from, and which writes that discards
 keeping      those entries, as the compiler takes them
 documents    the same in JSON
+runs         many usual updates at once, read by native code
+packed       a large table's items, in compressed chunks
+large_files  a large file's text, in compressed chunks
+banks        a segment's entries, as a switch is sent them
+excerpts     the few rows of large tables that a trace meets
 ```
 """
 
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents, TimedRow, Transaction, View
-from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, name_update, read_write
+from tasuki.entries.documents import describe, dump_row, name_update, read_write
 from tasuki.entries.items import Change, Changes, Kind, Space
 from tasuki.entries.keeping import starting_entries
+from tasuki.entries.runs import MOST_UPDATES
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import (
     Code,

@@ -9,6 +9,7 @@ from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.contents import MOST_BYTES
 from tasuki.entries.items import Body, Kind, Space
+from tasuki.entries.packed import Chunk, PackedItems, PackedRows, size_bytes_of
 from tasuki.entries.schema import Schema
 from tasuki.errors import InputError
 from tasuki.memo import recall
@@ -25,7 +26,7 @@ class Catalog:
 
     @classmethod
     def of(cls, program: p4.Program, schema: Schema, entries: p4.Entries) -> "Catalog":
-        base: dict[Space, dict[bytes, bytes]] = {}
+        base: dict[Space, Mapping[bytes, bytes]] = {}
         size_bytes = 0
         for name, table in program.tables().items():
             held = entries.of(name)
@@ -34,22 +35,26 @@ class Catalog:
             rows = _items_of(table, held)
             if rows:
                 base[Space(Kind.ROW, name)] = rows
-            size_bytes += sum(map(len, rows)) + sum(map(len, rows.values()))
+            size_bytes += size_bytes_of(rows)
             if size_bytes > MOST_BYTES:  # A const entry gives its action's number, and an item its name.
                 raise InputError(f"A deployment's entries may take {MOST_BYTES >> 20} MiB.")
         for name in schema.unused:
-            for order, row in enumerate(entries.of(name).rows):
-                base.setdefault(Space(Kind.ROW, name), {})[items.row_key(row.match, 0)] = _value(
-                    order, row.calls
-                )
+            if unused := list(enumerate(entries.of(name).rows)):
+                base[Space(Kind.ROW, name)] = {
+                    items.row_key(r.match, 0): _value(n, r.calls) for n, r in unused
+                }
         return cls(schema, base)
 
     def encode(self) -> bytes:
-        return items.encode(self)
+        packed = {space: held.chunks for space, held in self.base.items() if isinstance(held, PackedItems)}
+        loose = {space: held for space, held in self.base.items() if space not in packed}
+        return items.encode(_Stored(self.schema, loose, packed))
 
     @classmethod
     def decode(cls, blob: bytes) -> "Catalog":
-        return msgspec.msgpack.decode(blob, type=cls)
+        stored = msgspec.msgpack.decode(blob, type=_Stored)
+        packed = {space: PackedItems(chunks) for space, chunks in stored.packed.items()}
+        return cls(stored.schema, {**stored.base, **packed})
 
     @staticmethod
     def schema_in(blob: bytes) -> Schema:
@@ -57,11 +62,20 @@ class Catalog:
         return msgspec.msgpack.decode(blob, type=_SchemaAlone).schema
 
 
+class _Stored(msgspec.Struct, omit_defaults=True):
+    schema: Schema
+    base: Mapping[Space, Mapping[bytes, bytes]]
+    packed: Mapping[Space, tuple[Chunk, ...]] = {}
+
+
 class _SchemaAlone(msgspec.Struct):
     schema: Schema
 
 
-def _items_of(table: p4.Table, held: p4.TableEntries) -> dict[bytes, bytes]:
+def _items_of(table: p4.Table, held: p4.TableEntries) -> Mapping[bytes, bytes]:
+    if isinstance(held.rows, PackedRows):
+        return held.rows.packed
+
     def packed() -> dict[bytes, bytes]:
         rows: dict[bytes, bytes] = {}
         for order, row in enumerate(table.const_entries or held.rows):

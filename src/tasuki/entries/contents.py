@@ -1,20 +1,29 @@
 """A deployment's present entries, and what each update does to them."""
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+import operator
+from bisect import bisect_left
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import accumulate, chain, compress, islice, repeat, takewhile, zip_longest
 from typing import NamedTuple
+
+import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.items import Body, Change, Changes, Kind, ShallowBody, Space
+from tasuki.entries.packed import PackedRows, is_worth_packing, open_in_steps, size_bytes_of
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, TableEntry, Verb
 
-MOST_BYTES = 256 << 20
+MOST_BYTES = 1 << 30
 """Of one deployment's items. Tables' sizes alone would not bound them, since they do not count groups."""
+MOST_BYTES_IN_A_WRITE = 256 << 20
 
 _TAKEN_BACK_IN_A_STEP = 500
+_PAGE_BYTES = 1 << 20
+_DIGITS_FOR_A_BYTE, _LEAST_CALL_BYTES, _JSON_AROUND_A_NAME_BYTES = 3, 4, 24
 
 _Address = tuple[Space, bytes]
 _NOUNS = {Kind.ROW: "entry", Kind.DEFAULT: "default action", Kind.MEMBER: "member", Kind.GROUP: "group"}
@@ -28,19 +37,39 @@ class Contents:
         self.spaces: defaultdict[Space, dict[bytes, bytes]] = defaultdict(dict)
         self.size_bytes = 0
         self._users: dict[_Address, dict[_Address, None]] = {}
+        self._with_sources: set[Space] = set()
         # For each direct meter's rates that have been written to: its number of cells, and those of no row.
         self._free_cells: dict[Space, tuple[int, set[int | None]]] = {}
         # For each space whose groups have been asked about: the calls of all their lists.
         self._listed_calls: dict[Space, int] = {}
         self.fixed_views: list[FixedView] = []
         for space, held in (spaces or {}).items():
-            self.fill(space, held)
+            deque(self.fill(space, held), maxlen=0)
 
-    def fill(self, space: Space, held: Mapping[bytes, bytes]) -> None:
-        """Add many items, none with sources, to an empty space."""
-        self.spaces[space].update(held)
+    def fill(self, space: Space, held: Mapping[bytes, bytes]) -> Iterator[None]:
+        """Add many items, none with sources, to an empty space. It yields after each chunk."""
+        yield from open_in_steps(held, self.spaces[space])
         self._listed_calls.pop(space, None)
-        self.size_bytes += sum(map(len, held)) + sum(map(len, held.values()))
+        self.size_bytes += size_bytes_of(held)
+
+    def is_plain(self, space: Space) -> bool:
+        """Say whether a space has rows of which none has sources, and nothing is kept about them."""
+        is_followed = space in self._listed_calls or space in self._free_cells or space in self._with_sources
+        return space.kind is Kind.ROW and not is_followed
+
+    def put_all(
+        self, space: Space, keys: list[bytes], values: list[bytes], olds: Sequence[bytes | None]
+    ) -> None:
+        """`put` distinct keys of a plain space, which had the values `olds`. With no values, delete them."""
+        held = self.spaces[space]
+        held.update(zip(keys, values, strict=False))
+        for key in () if values else keys:
+            del held[key]
+        self.size_bytes -= sum(map(len, chain(compress(keys, olds), filter(None, olds))))
+        self.size_bytes += sum(map(len, chain(keys, values))) if values else 0
+        for view in self.fixed_views:
+            for key, old, value in zip_longest(keys, olds, values):
+                view.note_change(space, key, old, value)
 
     def copy_to_read(self) -> "Contents":
         """Return the items as they are now. The copy must not be written to."""
@@ -68,6 +97,7 @@ class Contents:
             self.size_bytes += len(key) + len(value)
             for source in items.sources_in(items.body_in(value)):
                 self._users.setdefault((source.space, source.key), {})[address] = None
+                self._with_sources.add(space)
         for view in self.fixed_views:
             view.note_change(space, key, old, value)
         if space.kind is Kind.GROUP:  # These take too long to be counted all at once.
@@ -120,11 +150,48 @@ class Contents:
         return items.encode_body(Body(body.sources, tuple(calls), body.metadata, body.idle_timeout_ns))
 
 
-class TimedRow(NamedTuple):
+class TimedRow(msgspec.Struct, frozen=True, gc=False):
     """A row with an idle time-out, and the revision that last wrote it, which may have left it as it was."""
 
     value: bytes
     revision: int
+
+
+class Columns(NamedTuple):
+    """Some items of one space, and all that have the rates of its rows."""
+
+    space: Space
+    keys: list[bytes]
+    values: list[bytes]
+    rates: Mapping[bytes, bytes]
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, chain(self.keys, self.values)))
+
+    def entities(self, schema: Schema) -> Iterator[Entity]:
+        for key, value in zip(self.keys, self.values, strict=True):
+            yield _with_rates(
+                items.unpack(self.space, key, items.body_in(value), schema.tables), self.rates, schema
+            )
+
+    def pages(self, table: p4.TableSignature) -> Iterator["Columns"]:
+        """Divide a table's items into parts that each take about `_PAGE_BYTES` at most, as JSON."""
+        calls = ([action, *(each.name for each in given)] for action, given in table.actions.items())
+        call_bytes = max(map(_json_bytes, calls), default=0)
+        row_bytes = _json_bytes([table.name, *(key.name for key in table.keys)]) + call_bytes
+        growth = _DIGITS_FOR_A_BYTE + table.has_selector * call_bytes // _LEAST_CALL_BYTES
+        most, start = 1 + _PAGE_BYTES // row_bytes, 0
+        while start < len(self.keys):
+            keys, values = (each[start : start + most] for each in (self.keys, self.values))
+            sizes = accumulate(map(operator.add, map(len, keys), map(len, values)))
+            count = min(1 + bisect_left(list(sizes), _PAGE_BYTES // growth), len(keys))
+            yield Columns(self.space, keys[:count], values[:count], self.rates)
+            start += count
+
+
+def _json_bytes(names: Sequence[str]) -> int:
+    return sum(len(name) + _JSON_AROUND_A_NAME_BYTES for name in names)
 
 
 class View:
@@ -134,7 +201,7 @@ class View:
         self,
         schema: Schema,
         contents: Contents,
-        written_at: Mapping[Space, Mapping[bytes, int]] | None = None,
+        written_at: Mapping[Space, dict[bytes, int]] | None = None,
     ) -> None:
         self.schema = schema
         self._written_at = written_at or {}
@@ -147,18 +214,24 @@ class View:
 
         Of two rows with one priority, the one that wins comes first.
         """
-        held = self.items_in(space)
-        self.listed += len(held)
-        entities = self._decoded(space, list(held), list(held.values()))
-        rates = dict(self._rates_for(space))
-        return (_with_rates(entity, rates, self.schema) for entity in entities) if rates else entities
+        return self.columns(space).entities(self.schema)
 
-    def rows_that_time_out(self, table: str) -> dict[bytes, TimedRow]:
-        """Return a table's items that have an idle time-out. They are left packed, since few ever matter."""
-        held = self.items_in(Space(Kind.ROW, table))
+    def columns(self, space: Space, most: int | None = None) -> Columns:
+        """Copy the first so many of the items that `all_in` gives."""
+        held, table = self.items_in(space), self.schema.tables.get(space.name)
+        if space.kind is Kind.ROW and table and table.has_priorities:
+            keys = sorted(held, key=held.__getitem__)[:most]  # A value begins with its order.
+            values = list(map(held.__getitem__, keys))
+        else:
+            keys, values = list(islice(held, most)), list(islice(held.values(), most))
+        self.listed += len(held) if table and table.has_priorities else len(keys)
+        return Columns(space, keys, values, dict(self._rates_for(space)))
+
+    def timed_keys_written_after(self, table: str, revision: int) -> tuple[list[bytes], int]:
+        """List the rows with time-outs that later revisions wrote, oldest first. Also give the last one."""
         written_at = self._written_at.get(Space(Kind.ROW, table), {})
-        timed = ((key, value) for key, value in held.items() if items.has_idle_timeout(value))
-        return {key: TimedRow(value, written_at.get(key, 0)) for key, value in timed}
+        count = len(list(takewhile(revision.__lt__, reversed(written_at.values()))))
+        return list(islice(reversed(written_at), count))[::-1], next(reversed(written_at.values()), revision)
 
     def timed_row(self, table: str, key: bytes) -> TimedRow | None:
         space = Space(Kind.ROW, table)
@@ -203,13 +276,13 @@ class View:
         for name in self.schema.tables.keys() & tables:
             space, table = Space(Kind.ROW, name), self.schema.tables[name]
             held = {} if table.has_const_entries else self._contents.spaces.get(space, {})
-            rows = []
-            for key, value in sorted(held.items(), key=lambda item: items.order_in(item[1])):
-                match, priority = items.unpack_row_key(key, table)
-                rows.append(p4.Entry(match, items.calls_in(value), priority))
+            rows: Sequence[p4.Entry] = PackedRows(held, table)
+            if not is_worth_packing(table, len(held)):
+                in_order = sorted(held.items(), key=lambda item: items.order_in(item[1]))
+                decoded = (items.entry_in(key, value, table) for key, value in in_order)
+                rows = p4.by_precedence(decoded, priorities=table.has_priorities)
             default = self._contents.spaces.get(Space(Kind.DEFAULT, name), {}).get(b"")
-            ranked = p4.by_precedence(rows, priorities=table.has_priorities)
-            found[name] = p4.TableEntries(ranked, items.calls_in(default)[0] if default else None)
+            found[name] = p4.TableEntries(rows, items.calls_in(default)[0] if default else None)
         return p4.Entries(found)
 
     def _rates_for(self, space: Space) -> Mapping[bytes, bytes]:
@@ -218,14 +291,6 @@ class View:
         if table is None or table.rates_table is None:
             return {}
         return self.items_in(Space(Kind.ROW, table.rates_table))
-
-    def _decoded(self, space: Space, keys: list[bytes], values: list[bytes]) -> Iterator[Entity]:
-        table = self.schema.tables.get(space.name) if space.kind is Kind.ROW else None
-        places: Iterable[int] = range(len(keys))
-        if table and table.has_priorities:
-            places = sorted(places, key=values.__getitem__)  # A value begins with its order.
-        for place in places:
-            yield items.unpack(space, keys[place], items.body_in(values[place]), self.schema.tables)
 
 
 class FixedView(View):
@@ -273,6 +338,13 @@ class Transaction:
 
     def put(self, space: Space, key: bytes, value: bytes | None) -> None:
         self.steps.append((space, key, self.contents.put(space, key, value), value))
+
+    def put_all(
+        self, space: Space, keys: list[bytes], values: list[bytes], olds: Sequence[bytes | None]
+    ) -> None:
+        self.contents.put_all(space, keys, values, olds)
+        self.steps += zip(repeat(space), keys, olds, values or repeat(None))
+        self._last_steps.clear()  # No later step may be folded into one before these.
 
     def roll_back(self, kept_steps: int = 0) -> Iterator[None]:
         """Take steps back. It yields after each `Step`, and may be begun again if it is left there."""

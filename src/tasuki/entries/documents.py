@@ -1,5 +1,6 @@
 """Updates and entities as JSON, with rows as in the P4 tutorials' runtime files."""
 
+import functools
 from collections import Counter
 from itertools import chain
 from typing import Any
@@ -8,16 +9,15 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
+from tasuki.entries.contents import Columns
 from tasuki.entries.items import Body, Kind, Space
+from tasuki.entries.runs import MOST_UPDATES, JsonReader, Run, is_within_limits, tables_named_in
 from tasuki.entries.schema import TOO_MANY_KEYS, CheckedUpdate, Schema
 from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
 from tasuki.json_text import reject_repeated_keys
 from tasuki.p4.faults import decode, find
 from tasuki.p4.limits import MAX_MATCH_WORDS
-
-MOST_UPDATES = 100_000
-"""Of one write."""
 
 
 class _Write(msgspec.Struct, forbid_unknown_fields=True):
@@ -26,6 +26,12 @@ class _Write(msgspec.Struct, forbid_unknown_fields=True):
     delete: list[p4.WrittenRow] = []
     insert: list[p4.WrittenRow] = []
     modify: list[p4.WrittenRow] = []
+
+
+class _UnreadWrite(msgspec.Struct, forbid_unknown_fields=True):
+    delete: msgspec.Raw = msgspec.Raw(b"[]")
+    insert: msgspec.Raw = msgspec.Raw(b"[]")
+    modify: msgspec.Raw = msgspec.Raw(b"[]")
 
 
 def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
@@ -49,6 +55,26 @@ def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
             except InputError as error:
                 raise InputError(f"{verb.value} {number}: {error}.") from None
     return updates
+
+
+def read_runs(document: bytes, schema: Schema) -> list[Run] | None:
+    """Read the body of a write as `read_write` would, or return None unless all its rows are usual ones."""
+    try:
+        sections = [bytes(each) for each in msgspec.structs.astuple(decode(document, _UnreadWrite))]
+    except InputError:
+        return None
+    outline = functools.reduce(lambda text, section: text.replace(section, b"[]", 1), sections, document)
+    reject_repeated_keys(outline, "The write")
+    named = {name: schema.tables[name] for name in schema.tables.keys() & tables_named_in(document)}
+    reader, runs = JsonReader(named), list[Run]()
+    for verb, section in zip((Verb.DELETE, Verb.INSERT, Verb.MODIFY), sections, strict=True):
+        if not section.startswith(b"["):
+            return None
+        for part in reader.read(section[1:-1], verb):
+            if not isinstance(part, Run):
+                return None
+            runs += part.in_parts()
+    return runs if is_within_limits(runs, schema.tables) else None
 
 
 def name_update(document: bytes, index: int) -> str:
@@ -96,6 +122,17 @@ def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, An
     if entity.call is None:
         return {"table": entity.table, "default_action": True}
     return p4.dump_default(entity.call, table)
+
+
+def dump_rows(page: Columns, encoded_schema: bytes) -> bytes:
+    """Write rows or default actions as JSON, one to a line, with commas in between."""
+    schema = Schema.decode(encoded_schema)
+    rows = (
+        dump_row(each, schema)
+        for each in page.entities(schema)
+        if isinstance(each, TableEntry | DefaultAction)
+    )
+    return b",\n".join(map(msgspec.json.encode, rows))
 
 
 def describe(entity: Entity, schema: Schema) -> str:

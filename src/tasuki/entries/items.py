@@ -12,7 +12,17 @@ from typing import NamedTuple
 import msgspec
 
 from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
-from tasuki.p4 import EGRESS_SESSIONS, INGRESS_SESSIONS, Call, Masked, Match, Range, TableSignature, rekeying
+from tasuki.p4 import (
+    EGRESS_SESSIONS,
+    INGRESS_SESSIONS,
+    Call,
+    Entry,
+    Masked,
+    Match,
+    Range,
+    TableSignature,
+    rekeying,
+)
 from tasuki.p4.metering.rates import direct_rate_match
 
 ORDER_BITS = 24
@@ -93,9 +103,9 @@ class Step:
         self._most_items = most_items
         self._items = self._bytes = 0
 
-    def is_full_after(self, value: bytes | None, replaced: bytes | None = None) -> bool:
-        """Count one more item. Once it has said yes, the next step begins."""
-        self._items += 1
+    def is_full_after(self, value: bytes | None, replaced: bytes | None = None, *, count: int = 1) -> bool:
+        """Count more items. Once it has said yes, the next step begins."""
+        self._items += count
         self._bytes += len(value or b"") + len(replaced or b"")
         if self._items < self._most_items and self._bytes < self.MOST_BYTES:
             return False
@@ -152,16 +162,19 @@ def own_calls_in(kind: Kind, value: bytes) -> int:
 
     A lone call is part of its row, and a row that names a group shares the group's list.
     """
-    has_sources = value[_ORDER_BYTES + 1] != _NO_SOURCES
     if kind is Kind.GROUP:
         return sum(source.weight for source in sources_in(body_in(value)))
-    if kind is not Kind.ROW or has_sources:
+    if kind is not Kind.ROW or has_sources(value):
         return 0
     head, at = value[_ORDER_BYTES + 2], _ORDER_BYTES + 3
     count = (
         int.from_bytes(value[at : at + _COUNT_BYTES[head]]) if head in _COUNT_BYTES else head - _NO_SOURCES
     )
     return count if count > 1 else 0
+
+
+def has_sources(value: bytes) -> bool:
+    return value[_ORDER_BYTES + 1] != _NO_SOURCES
 
 
 def has_idle_timeout(value: bytes) -> bool:
@@ -253,6 +266,18 @@ def unpack_row_key(key: bytes, table: TableSignature) -> tuple[tuple[Match, ...]
 def state_id(key: bytes, table: TableSignature) -> int:
     """Return the number under which a row's count, rates and buckets are kept."""
     return rekeying.state_id(*unpack_row_key(key, table), table.key_changes)
+
+
+def item_of(row: Entry, order: int) -> tuple[bytes, bytes]:
+    """Return the key and the value of a file's row."""
+    body = Body((), pack_calls(row.calls), idle_timeout_ns=row.idle_timeout_ns)
+    return row_key(row.match, row.priority), value_of(order, encode_body(body))
+
+
+def entry_in(key: bytes, value: bytes, table: TableSignature) -> Entry:
+    """Return a row as a packet meets it."""
+    (match, priority), body = unpack_row_key(key, table), decode_body(body_in(value))
+    return Entry(match, unpack_calls(body.calls), priority, body.idle_timeout_ns)
 
 
 def pack_calls(calls: Iterable[Call]) -> tuple[PackedCall, ...]:

@@ -7,9 +7,8 @@ from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import View
 from tasuki.entries.items import Kind, Space
+from tasuki.entries.packed import PackedItems, PackedRows
 from tasuki.entries.rows import Items
-from tasuki.entries.schema import Schema
-from tasuki.entries.updates import DefaultAction, TableEntry
 from tasuki.p4.metering.rates import in_earlier_cells
 
 
@@ -17,16 +16,16 @@ def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
     """Return a base as the compiler takes it. Those `given` fill only what that knows nothing of."""
     tables = {name: held for name, held in given.tables.items() if name not in kept.schema.tables}
     for name, table in kept.schema.tables.items():
-        rows, default = list(given.of(name).rows if table.has_const_entries else ()), None
-        for space in (Space(Kind.ROW, name), Space(Kind.DEFAULT, name)):
-            for key, value in () if _is_const(space, kept.schema) else kept.base.get(space, {}).items():
-                entity = items.unpack(space, key, items.body_in(value), kept.schema.tables)
-                if isinstance(entity, TableEntry):
-                    rows.append(p4.Entry(entity.match, entity.calls, entity.priority, entity.idle_timeout_ns))
-                elif isinstance(entity, DefaultAction):
-                    default = entity.call
-        if rows or default:
-            tables[name] = p4.TableEntries(tuple(rows), default)
+        held, rows = kept.base.get(Space(Kind.ROW, name), {}), given.of(name).rows
+        if isinstance(held, PackedItems):
+            rows = PackedRows(held, table)
+        elif not table.has_const_entries:  # Const entries belong to the program, and go with it.
+            rows = tuple(items.entry_in(key, value, table) for key, value in held.items())
+        calls = (
+            items.calls_in(value) if (value := kept.base.get(Space(Kind.DEFAULT, name), {}).get(b"")) else ()
+        )
+        if rows or calls:
+            tables[name] = p4.TableEntries(rows, calls[0] if calls else None)
     return p4.Entries(tables, given.presets)
 
 
@@ -47,8 +46,3 @@ def with_earlier_buckets(given: p4.Entries, program: p4.Program, rates: Mapping[
             earlier = {row_id: cell for row_id, cell in cells.items() if cell is not None}
             tables[name] = in_earlier_cells(tables[name], earlier, declared[name].max_size)
     return p4.Entries(tables, given.presets)
-
-
-def _is_const(space: Space, schema: Schema) -> bool:
-    """Const entries belong to the program, and go with it."""
-    return space.kind is Kind.ROW and schema.tables[space.name].has_const_entries

@@ -14,6 +14,7 @@ import enum
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from tasuki.entries.documents import describe
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
+from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -99,6 +101,10 @@ class Merged:
     catalog: Catalog
     set_aside: SetAside
     cut_off: set[Space] = field(default_factory=set)
+    patched: dict[Space, set[bytes]] = field(default_factory=dict)
+    """Large tables that start from the new file, and keep their log but for these keys."""
+    large_spaces: set[Space] = field(default_factory=set)
+    """Those whose `result` is quicker to copy than to work out again from the base and the log."""
     rewritten: dict[Space, list[Change]] = field(default_factory=dict)
     discarded: Counter[str] = field(default_factory=Counter)
     restored_rows: int = 0
@@ -142,9 +148,10 @@ class _Merge:
     def run(self) -> Steps[Merged]:
         for space in self._new_spaces | self._old_spaces:
             yield
-            if self._stays_as_it_is(space) and self._has_the_same_file(space):
+            stays = self._stays_as_it_is(space)
+            if stays and self._has_the_same_file(space):
                 self._keep_as_it_is(space)
-            else:
+            elif not (stays and self._can_be_patched(space) and (yield from self._patch(space))):
                 yield from self._merge(space)
         if any(self._merged.rewritten.get(space) for space in self._schema.call_bytes):
             wanted = self._result.groups_bytes(self._schema)
@@ -195,6 +202,70 @@ class _Merge:
             if base := self._latest.base.get(each):
                 self._base[each] = base
         self._merged.cut_off.update(item_spaces(self._schema, space)[len(kept) :])
+        if self._is_large(space):
+            self._merged.large_spaces.add(space)
+
+    # Large tables, in which only the rows that the file changes are looked at
+
+    def _is_large(self, space: Space) -> bool:
+        if not self._contents.is_plain(space) or space == SESSIONS:
+            return False
+        return is_worth_packing(self._schema.tables[space.name], len(self._contents.spaces[space]))
+
+    def _can_be_patched(self, space: Space) -> bool:
+        """Say whether the log is just as true of the new file, for each row that the two files give alike."""
+        edit, schema = self._edit, self._schema
+        if not self._is_large(space) or rates_table(schema, space) or self._has_const_rows(space):
+            return False
+        if (
+            edit.mode is Mode.KEEP
+            or edit.file is not edit.given
+            or any(space in e.writes for e in edit.undone)
+        ):
+            return False
+        before = _unconverted_items(edit.last_file, self._origin, space)
+        return before is not None and before.get(space, {}) == self._latest.base.get(space, {})
+
+    def _patch(self, space: Space) -> Steps[bool]:
+        """Do what `_merge` would. If the rows would be too many, do nothing, and return False."""
+        given, present = self._edit.given.base.get(space, {}), self._contents.spaces[space]
+        before, file, changed = dict[bytes, bytes](), dict[bytes, bytes](), set[bytes]()
+        for held, opened in zip(
+            unshared(self._latest.base.get(space, {}), given), (before, file), strict=True
+        ):
+            yield from open_in_steps(held, opened)
+        for keys in chain(keys_that_differ(before, file), keys_that_differ(file, before)):
+            changed.update(keys)
+            yield
+        rows, aside, changes, discarded = present.copy(), Differences(), list[Change](), 0
+        for key in sorted(changed):
+            now, was, wanted = (_row_in(held, key) for held in (present, before, file))
+            if self._step.is_full_after(present.get(key)):
+                yield
+            is_written, is_as_wanted = not are_alike(now, was), are_alike(now, wanted)
+            if is_written and not is_as_wanted and self._edit.mode is Mode.UNDO:
+                changes.append(Change(key, present.get(key), wanted is None))
+                continue
+            if is_written:
+                aside[key] = now
+                discarded += not is_as_wanted
+            if wanted:
+                rows[key] = file[key]
+            else:
+                rows.pop(key, None)
+        if len(rows) > self._schema.capacity(space):
+            return False
+        merged, self._result.spaces[space] = self._merged, rows
+        merged.patched[space] = changed
+        merged.large_spaces.add(space)
+        merged.discarded += Counter({space.name: discarded})
+        if given:
+            self._base[space] = given
+        if aside:
+            merged.set_aside.writes[space] = aside
+        if changes:
+            merged.rewritten[space] = changes
+        return True
 
     # Merging one space
 
@@ -514,6 +585,10 @@ class _Merge:
     def _note_misfit(self, misfit: str) -> None:
         if len(self._merged.misfits) < MOST_MISFITS_NAMED:
             self._merged.misfits.append(misfit)
+
+
+def _row_in(held: Items, key: bytes) -> Row | None:
+    return Row(items.order_in(held[key]), items.body_in(held[key])) if key in held else None
 
 
 def _rows_of(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:

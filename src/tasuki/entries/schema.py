@@ -37,10 +37,6 @@ class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     meter_config: p4.MeterConfig | None = None
     sets_only_rates: bool = False
 
-    @classmethod
-    def decode_all(cls, encoded: bytes) -> list["CheckedUpdate"]:
-        return msgspec.msgpack.decode(encoded, type=list[CheckedUpdate])
-
 
 @dataclass(frozen=True)
 class Schema:

@@ -19,7 +19,7 @@ from tasuki.inputs.deployments import (
     read_program,
 )
 from tasuki.inputs.packet_tests import PacketTest, read_tests
-from tasuki.inputs.runtime_files import plain_entries
+from tasuki.inputs.runtime_files import plain_entries, plain_row
 
 __all__ = [
     "COMPILER_KEYS",
@@ -30,6 +30,7 @@ __all__ = [
     "name_of",
     "plain_entries",
     "plain_request",
+    "plain_row",
     "read_entries",
     "read_file",
     "read_program",

@@ -1,6 +1,7 @@
 """A deployment's name, program, entries and P4Info, from its file or from a request."""
 
 import base64
+import contextlib
 import re
 from collections.abc import Mapping
 from pathlib import Path
@@ -14,7 +15,8 @@ from tasuki.inputs.commands import are_commands, entries_from_commands
 from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
 from tasuki.json_text import as_utf8, parse_json, reject_repeated_keys
-from tasuki.p4 import BINARY_P4INFO_PREFIX
+from tasuki.p4 import BINARY_P4INFO_PREFIX, require_within_limits
+from tasuki.p4.limits import LARGE_ROWS_BYTES
 from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
 
 COMPILER_KEYS = ("defines", "include_dirs")
@@ -65,17 +67,35 @@ def read_entries(given: Path | str | Mapping[str, Any], program: bytes) -> Mappi
     if isinstance(given, str):
         return entries_from_commands(given.encode(errors="replace"), program, "entries")
     if isinstance(given, Path):
-        text = read_file(given)
+        text = _read_entries_file(given)
         if are_commands(text, given):
             return entries_from_commands(text, program, str(given))
         given = parse_document(text, str(given))
     return plain_entries(given)
 
 
+def _read_entries_file(path: Path) -> bytes:
+    with contextlib.suppress(OSError, ValueError):  # `read_file` says why it cannot be read.
+        require_within_limits(size_bytes=path.stat().st_size)
+    return read_file(path)
+
+
+def _large_json_in(path: Path) -> msgspec.Raw | None:
+    text = as_utf8(_read_entries_file(path))
+    return msgspec.Raw(text) if len(text) >= LARGE_ROWS_BYTES and re.match(rb"\s*{", text) else None
+
+
 def inline_deployment(
-    keys: Mapping[str, Any], file: Path, preprocessing: Preprocessing = NO_PREPROCESSING
+    keys: Mapping[str, Any],
+    file: Path,
+    preprocessing: Preprocessing = NO_PREPROCESSING,
+    *,
+    parses_large_entries: bool = True,
 ) -> bytes:
-    """Return a deployment as JSON, with the content of each file that it names."""
+    """Return a deployment as JSON, with the content of each file that it names.
+
+    Unless it `parses_large_entries`, a large JSON file of entries is left as it is, for the server to check.
+    """
     inlined = {key: value for key, value in keys.items() if key not in COMPILER_KEYS}
     preprocessing = preprocessing.overriding(_preprocessing_in(keys, file))
     match keys.get("program"):
@@ -89,7 +109,8 @@ def inline_deployment(
             raise InputError(f"{file} needs a `program`: a .p4 file, or the JSON that p4c-bm2-ss wrote.")
     match keys.get("entries"):
         case str(pointer) if "\n" not in pointer:
-            inlined["entries"] = read_entries(file.parent / pointer, program)
+            unparsed = None if parses_large_entries else _large_json_in(file.parent / pointer)
+            inlined["entries"] = unparsed or read_entries(file.parent / pointer, program)
         case str() | dict() as given:
             inlined["entries"] = read_entries(given, program)
     match keys.get("p4info"):

@@ -41,7 +41,7 @@ def plain_entries(entries: Mapping[str, Any]) -> Mapping[str, Any]:
         return entries
     with Place("entries"):
         file: dict[str, Any] = _known_keys(entries, p4.EntriesFile)
-        _replace_items(file, "table_entries", _plain_row)
+        _replace_items(file, "table_entries", plain_row)
         _replace_items(file, "multicast_group_entries", functools.partial(_plain_copies, MulticastGroup))
         _replace_items(file, "clone_session_entries", functools.partial(_plain_copies, CloneSession))
     return file
@@ -55,7 +55,7 @@ def _replace_items(keys: dict[str, Any], key: str, plain: Callable[[Mapping[str,
                 keys[key].append(plain(item) if isinstance(item, dict) else item)
 
 
-def _plain_row(written: Mapping[str, Any]) -> dict[str, Any]:
+def plain_row(written: Mapping[str, Any]) -> dict[str, Any]:
     row = _known_keys(written, p4.WrittenRow)
     for key in ("match", "action_params"):
         if row.get(key) == []:

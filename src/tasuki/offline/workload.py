@@ -109,7 +109,7 @@ def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
         raise InputError("deployment.program is missing.")
     tests = None
     if any(document.get(key) is not None for key in ("p4info", "tests", *COMPILER_KEYS)):
-        keys = msgspec.json.decode(inline_deployment(document, file))
+        keys = msgspec.json.decode(inline_deployment({**document, "entries": None}, file))
         p4info = None if keys.get("p4info") is None else str(keys["p4info"])
         program = as_described(msgspec.json.encode(keys["program"]), p4info)
         tests = None if keys.get("tests") is None else msgspec.json.encode(keys["tests"])

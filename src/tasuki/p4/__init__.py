@@ -140,6 +140,7 @@ from tasuki.p4.runtime import (
     dump_entry,
     fit_together,
     load_entries,
+    require_within_limits,
 )
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
@@ -351,6 +352,7 @@ __all__ = [
     "read_after_queueing",
     "read_settings",
     "reads",
+    "require_within_limits",
     "rewrite",
     "rewrite_statement",
     "row_id",

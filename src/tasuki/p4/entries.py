@@ -1,6 +1,7 @@
 """The contents of tables. Keys go by position and actions by name, so entries outlive a rewrite."""
 
-from collections.abc import Container, Iterable, Mapping
+from abc import abstractmethod
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import xxhash
@@ -80,6 +81,14 @@ def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ..
     return tuple(sorted(rows, key=rank))
 
 
+class IndexedRows(Sequence[Entry]):
+    """Rows that are too many to be tried one by one."""
+
+    @abstractmethod
+    def find(self, key: tuple[int, ...]) -> Entry | None:
+        """Return the first row that matches a packet's key."""
+
+
 @dataclass(frozen=True, slots=True)
 class TableEntries:
     """Rows are in order of precedence, whatever the kind of table: the first that matches wins.
@@ -88,7 +97,7 @@ class TableEntries:
     among the rows of the whole table.
     """
 
-    rows: tuple[Entry, ...] = ()
+    rows: Sequence[Entry] = ()
     default: Call | None = None
     orders: tuple[int, ...] = ()
 

@@ -150,17 +150,17 @@ def read_number(given: Value, bits: int) -> int:
     return value if value >= 0 else value + (1 << bits)
 
 
-def encoded(document: Document) -> bytes:
+def encoded(document: Document, most_bytes: int = MAX_DOCUMENT_BYTES) -> bytes:
     """A mapping goes by way of JSON, so that both forms are held to the same rules and bounds."""
     with _as_input_errors():
         text = document if isinstance(document, bytes) else msgspec.json.encode(dict(document))
-    if len(text) > MAX_DOCUMENT_BYTES:
-        raise InputError(f"it has {len(text)} bytes, and the limit is {MAX_DOCUMENT_BYTES}")
+    if len(text) > most_bytes:
+        raise InputError(f"it has {len(text)} bytes, and the limit is {most_bytes}")
     return text
 
 
-def decode(document: Document, schema: type[T]) -> T:
-    text = encoded(document)
+def decode(document: Document, schema: type[T], most_bytes: int = MAX_DOCUMENT_BYTES) -> T:
+    text = encoded(document, most_bytes)
     with _as_input_errors():
         return msgspec.json.decode(text, type=schema)
 

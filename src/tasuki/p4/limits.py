@@ -4,6 +4,9 @@ They are far above anything that fits a fabric. What merely does not fit is refu
 """
 
 MAX_DOCUMENT_BYTES = 64 << 20
+MAX_DEPLOYMENT_BYTES = 1 << 30  # as it is sent, with its entries
+MAX_ROWS = 10_000_000  # of an entries file
+LARGE_ROWS_BYTES = 2 << 20  # a file with so many is stored in chunks
 MAX_NAME_LENGTH = 1024
 MAX_FIELD_BITS = 1 << 14
 MAX_FIELDS = 1 << 16
@@ -16,6 +19,7 @@ MAX_UNROLLED_STEPS = 1 << 13
 MAX_KEYS = 256  # of one table
 MAX_ACTIONS = 1024  # of one table
 MAX_MATCH_WORDS = 1 << 23  # of all entries together, counting the keys that they leave out
+MAX_MATCH_WORDS_IN_A_ROW = 16  # on average, in a file that has more than MAX_MATCH_WORDS
 MAX_PARTS = 2_000_000  # operands and statements, counting what is shared once for each use
 MAX_VALUE_BITS = 1 << 15  # a product or a left shift keeps this many low bits
 MAX_PARSER_STEPS = 1 << 14  # states and their steps for one packet, after which the error is ParserTimeout

@@ -4,16 +4,24 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
+from itertools import chain
 from typing import Annotated, Any
 
 import msgspec
 
-from tasuki.errors import InputError
+from tasuki.errors import InputError, UnsupportedError
 from tasuki.memo import recall
 from tasuki.p4.digests import digest_entries
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.faults import Document, Place, Value, by_name, decode, full_name, read_number, shown, unknown
-from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
+from tasuki.p4.limits import (
+    MAX_DEPLOYMENT_BYTES,
+    MAX_MATCH_WORDS,
+    MAX_MATCH_WORDS_IN_A_ROW,
+    MAX_ROWS,
+    MAX_SIZE,
+    words,
+)
 from tasuki.p4.metering.rates import MeterConfig, direct_rate_entries, fault_in_rates, rate_entries
 from tasuki.p4.presets import RegisterEntry, read_presets, write_presets
 from tasuki.p4.program import SHARD_MARK, Program, Table
@@ -71,15 +79,32 @@ class _RowOutline(msgspec.Struct, gc=False):
     default_action: bool = False
 
 
-def load_entries(document: Document | None, program: Program) -> Entries:
-    """Checks every name and width. None stands for a deployment that gives no entries."""
+def require_within_limits(*, size_bytes: int = 0, rows: int = 0) -> None:
+    """Raise if a deployment is too large."""
+    if size_bytes > MAX_DEPLOYMENT_BYTES:
+        most = MAX_DEPLOYMENT_BYTES
+        raise UnsupportedError(f"It has {size_bytes:,} bytes, and a deployment may have {most:,} (1 GiB).")
+    if rows > MAX_ROWS:
+        raise UnsupportedError(f"Its entries have {rows:,} rows, and a deployment may have {MAX_ROWS:,}.")
+
+
+def load_entries(
+    document: Document | None, program: Program, more_rows: Iterable[tuple[int, WrittenRow]] = ()
+) -> Entries:
+    """Checks every name and width. None stands for a deployment that gives no entries.
+
+    `more_rows` were taken out of the document, and each comes with its number there.
+    """
     with Place("entries"):
-        file = EntriesFile() if document is None else decode(document, EntriesFile)
+        file = EntriesFile() if document is None else decode(document, EntriesFile, MAX_DEPLOYMENT_BYTES)
+        require_within_limits(rows=len(file.table_entries))
         tables = program.tables()
         grouped: dict[str, list[tuple[int, WrittenRow]]] = defaultdict(list)
         grouped.update((name, []) for name, table in tables.items() if table.initial_entries)
         names: dict[str, str] = {}
-        for number, row in enumerate([*file.table_entries, *_replication_rows(file, program)]):
+        for number, row in chain(
+            more_rows, enumerate([*file.table_entries, *_replication_rows(file, program)])
+        ):
             if row.table not in names:
                 with Place("entry", number):
                     names[row.table] = full_name(row.table, tables, "table")
@@ -89,7 +114,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
             for name, rows in grouped.items()
             for key in tables[name].keys
         )
-        if size > MAX_MATCH_WORDS:
+        if size > max(MAX_MATCH_WORDS, MAX_MATCH_WORDS_IN_A_ROW * sum(map(len, grouped.values()))):
             raise InputError(f"the entries have more than {MAX_MATCH_WORDS} words of keys")
         loaded = rate_entries(file.meter_entries, program) | digest_entries(file.digest_entries)
         for name, rows in sorted(grouped.items()):
@@ -163,7 +188,7 @@ def fit_together(
     """
     texts: set[bytes] = set()
     for each in (bank, other):
-        texts.update(map(bytes, decode(each, _Bank).table_entries))
+        texts.update(map(bytes, decode(each, _Bank, MAX_DEPLOYMENT_BYTES).table_entries))
     counts = Counter(written)
     for row in msgspec.json.decode(b"[%b]" % b",".join(texts), type=list[_RowOutline]):
         if not row.default_action:

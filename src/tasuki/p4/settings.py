@@ -9,6 +9,7 @@ import msgspec
 from tasuki.memo import recall
 from tasuki.p4.digests import DigestEntry
 from tasuki.p4.faults import Document, Place, Value, decode, encoded
+from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.p4.metering.rates import MeterEntry
 
 Member = Value | list[Value]
@@ -45,8 +46,20 @@ class _Row(msgspec.Struct, gc=False):
     meter_config: dict[str, object] | None = None
 
 
+class _ChunkedRows(msgspec.Struct):
+    """What a stored file has in place of many rows."""
+
+    rated_tables: list[str]
+
+
 class _File(SettingsFile):
-    table_entries: list[_Row] = []
+    table_entries: list[_Row] | _ChunkedRows = []
+
+    @property
+    def rated_tables(self) -> frozenset[str]:
+        if isinstance(self.table_entries, _ChunkedRows):
+            return frozenset(self.table_entries.rated_tables)
+        return frozenset(row.table for row in self.table_entries if row.meter_config is not None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,18 +116,18 @@ def read_settings(entries: Document | None) -> Settings:
     if entries is None:
         return Settings()
     with Place("entries"):
-        text = encoded(entries)
+        text = encoded(entries, MAX_DEPLOYMENT_BYTES)
         return recall("settings", (), text, partial(_settings_in, text), size_bytes=len(text))
 
 
 def _settings_in(entries: bytes) -> Settings:
-    file = decode(entries, _File)
+    file = decode(entries, _File, MAX_DEPLOYMENT_BYTES)
     value_sets: dict[str, list[Member]] = {}
     for entry in file.value_set_entries:
         value_sets.setdefault(entry.value_set, []).extend(entry.members)
     return Settings(
         rated_meters=frozenset(entry.meter for entry in file.meter_entries),
-        rated_tables=frozenset(row.table for row in file.table_entries if row.meter_config is not None),
+        rated_tables=file.rated_tables,
         digests=frozenset(entry.digest for entry in file.digest_entries),
         value_sets=value_sets,
         crcs={entry.calculation: entry for entry in file.crc_entries},

@@ -5,17 +5,25 @@ read again and again, and a row counts as hit whenever that has changed. A copy 
 too, which can only delay a notification. So one is never early.
 """
 
+from collections import OrderedDict, defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+import msgspec
 
 from tasuki import p4
-from tasuki.entries import TimedRow, items
+from tasuki.entries import Kind, Space, TimedRow, View, items
 
 _NANOSECOND_S = 1e-9
+_LEAST_PAUSE_S = 0.05
+_SORTED_AT_ONCE = 2000
+_SEARCH_PAUSE_S = 50e-6
+"""Between two searches of a whole table, for each of its rows."""
+_SWEEP_PAUSE_S, _PAUSE_SHARE = 200e-6, 1 / 32
+"""Between two sweeps of a cohort, for each of its rows, but at most this share of its longest time-out."""
 
 
-@dataclass(slots=True)
-class WatchedRow:
+class WatchedRow(msgspec.Struct, gc=False):
     """`key` and `written` are its item. `cell` is its counter's, and `packets` what that last held."""
 
     key: bytes
@@ -27,28 +35,85 @@ class WatchedRow:
     notified_s: float = 0.0
 
 
+@dataclass(slots=True)
+class _Cohort:
+    """The rows whose time-outs are within a factor of two, in the order in which they are to be read."""
+
+    keys: OrderedDict[bytes, None] = field(default_factory=OrderedDict)
+    left_in_sweep: int = 0
+    next_sweep_s: float = 0.0
+
+
 class IdleWatch:
-    """A row's time starts when it is first read, and again when it is written."""
+    """A row's time starts when it is first read, and again when it is written.
+
+    Each cohort is swept by itself, so a million rows with long time-outs do not delay one with a short one.
+    """
 
     def __init__(self, table: p4.TableSignature) -> None:
         self.table = table
         self._rows: dict[bytes, WatchedRow] = {}
+        self._cohorts: defaultdict[int, _Cohort] = defaultdict(_Cohort)
+        self._unsorted: list[bytes] = []
+        self._revision = self._searched_items = 0
+        self._next_search_s = 0.0
 
-    def keep_only(self, present: Mapping[bytes, TimedRow]) -> None:
-        """Forget the rows that are gone, or have been written. `present` are the items with time-outs."""
-        self._rows = {key: row for key, row in self._rows.items() if present.get(key) == row.written}
+    @property
+    def has_rows_to_sort(self) -> bool:
+        return bool(self._unsorted)
 
-    def row(self, key: bytes, written: TimedRow) -> WatchedRow:
-        if key not in self._rows:
-            cell = items.state_id(key, self.table)
-            timeout_ns = items.decode_shallow(items.body_in(written.value)).idle_timeout_ns
-            self._rows[key] = WatchedRow(key, written, cell, timeout_ns * _NANOSECOND_S)
-        return self._rows[key]
+    def find_rows(self, view: View, now_s: float) -> None:
+        """Put some of the rows that are new into their cohorts, those written last first."""
+        held = view.items_in(Space(Kind.ROW, self.table.name))
+        if id(held) != self._searched_items or (now_s >= self._next_search_s and not self._unsorted):
+            # Only a search finds a file's rows, and written rows that have other keys in the latest version.
+            self._unsorted, self._searched_items = list(held), id(held)
+            self._next_search_s = now_s + _SEARCH_PAUSE_S * len(held)
+        written, self._revision = view.timed_keys_written_after(self.table.name, self._revision)
+        self._unsorted += written
+        some, self._unsorted[-_SORTED_AT_ONCE:] = self._unsorted[-_SORTED_AT_ONCE:], []
+        for key in some:
+            if (value := held.get(key)) and items.has_idle_timeout(value):
+                self._cohorts[_timeout_ns(value).bit_length()].keys[key] = None
+
+    def due_cohorts(self, now_s: float) -> list[int]:
+        for cohort in self._cohorts.values():
+            if not cohort.left_in_sweep and now_s >= cohort.next_sweep_s:
+                cohort.left_in_sweep = len(cohort.keys)
+        return sorted(number for number, cohort in self._cohorts.items() if cohort.left_in_sweep)
+
+    def is_sweeping(self, cohort_number: int) -> bool:
+        return self._cohorts[cohort_number].left_in_sweep > 0
+
+    def next_rows(self, view: View, *, cohort_number: int, most: int, now_s: float) -> list[WatchedRow]:
+        """Return the next rows of a cohort's sweep, and forget those that have left it."""
+        cohort, rows = self._cohorts[cohort_number], []
+        for _ in range(min(most, cohort.left_in_sweep)):
+            key, _ = cohort.keys.popitem(last=False)
+            cohort.left_in_sweep -= 1
+            written = view.timed_row(self.table.name, key)
+            if key in self._rows and self._rows[key].written != written:
+                del self._rows[key]
+            if written and (timeout_ns := _timeout_ns(written.value)).bit_length() == cohort_number:
+                if key not in self._rows:
+                    cell = items.state_id(key, self.table)
+                    self._rows[key] = WatchedRow(key, written, cell, timeout_ns * _NANOSECOND_S)
+                rows.append(self._rows[key])
+                cohort.keys[key] = None
+        longest_pause_s = (1 << cohort_number) * _NANOSECOND_S * _PAUSE_SHARE
+        cohort.next_sweep_s = now_s + max(
+            _LEAST_PAUSE_S, min(longest_pause_s, _SWEEP_PAUSE_S * len(cohort.keys))
+        )
+        return rows
 
     def idle_ns(self, key: bytes, now_s: float) -> int:
         """Say how long ago a row was last seen to be hit. That is 0 for one that is not watched."""
         row = self._rows.get(key)
         return 0 if row is None or row.packets is None else round((now_s - row.hit_s) / _NANOSECOND_S)
+
+
+def _timeout_ns(value: bytes) -> int:
+    return items.decode_shallow(items.body_in(value)).idle_timeout_ns
 
 
 def note_counts(

@@ -2,11 +2,15 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import chain, islice
 
 from tasuki import p4
 from tasuki.entries import Change, items
+from tasuki.entries.excerpts import ExcerptRows
+from tasuki.entries.packed import Chunk, PackedItems, PackedRows, as_rows
 from tasuki.entries.rows import Steps
+from tasuki.memo import recall
 from tasuki.shards.placement import AtHome, InOrder, Order
 from tasuki.shards.sharding import ArrayShards, Sharding, TableShards, shard_name
 from tasuki.shards.tables import passing_on
@@ -43,6 +47,13 @@ def _divided_rows(
 ) -> Iterator[p4.TableEntries]:
     """A row keeps its order in the whole table, by which it is ranked against rows that move in later."""
     order = Order(table, shards)
+    if isinstance(held.rows, PackedRows | ExcerptRows):
+        if isinstance(held.rows, PackedRows):
+            parts = [as_rows(each, table) for each in _divided_chunks(held.rows.packed.chunks, table, order)]
+        else:
+            parts = list(map(held.rows.of_shard, range(shards.count)))
+        yield from (*map(p4.TableEntries, parts[:-1]), p4.TableEntries(parts[-1], held.default))
+        return
     positions = [order.position(items.row_key(row.match, row.priority), n) for n, row in enumerate(held.rows)]
     orders: list[list[int]] = [[] for _ in range(shards.count)]
     for row_order, shard in enumerate(order.shards_of(positions)):
@@ -51,6 +62,32 @@ def _divided_rows(
         default = held.default if own is orders[-1] else passing_on(shards) if table.has_selector else None
         rows = tuple(held.rows[row_order] for row_order in own)
         yield p4.TableEntries(rows, default, tuple(own) if table.has_priorities else ())
+
+
+def _divided_chunks(chunks: Sequence[Chunk], table: p4.TableSignature, order: Order) -> list[list[Chunk]]:
+    """Return each shard's part of every chunk. While all rows are at home, only new chunks are opened."""
+
+    def parts_of(chunk: Chunk, shard_of: Callable[[bytes], int]) -> dict[int, Chunk]:
+        columns: dict[int, tuple[list[bytes], list[bytes]]] = defaultdict(lambda: ([], []))
+        for key, value in chunk.items():
+            keys, values = columns[shard_of(key)]
+            keys.append(key)
+            values.append(value)
+        return {number: Chunk.of(*each) for number, each in columns.items()}
+
+    def at_home(chunk: Chunk) -> dict[int, Chunk]:
+        dividing, inputs = partial(parts_of, chunk, order.home), (table.keys, order.shards.count)
+        return recall("chunk by shard", chunk, inputs, dividing, size_bytes=2 * len(chunk.compressed))
+
+    def by_shard(divided: Sequence[Mapping[int, Chunk]]) -> list[list[Chunk]]:
+        return [[each[number] for each in divided if number in each] for number in range(order.shards.count)]
+
+    found = by_shard(list(map(at_home, chunks)))
+    if all(sum(chunk.count for chunk in own) <= order.shards.rows_each for own in found):
+        return found
+    every_key = list(PackedItems(chunks))
+    shards = dict(zip(every_key, order.shards_of([order.position(key, 0) for key in every_key]), strict=True))
+    return by_shard([parts_of(chunk, shards.__getitem__) for chunk in chunks])
 
 
 def _divided_cells(name: str, cells: Mapping[int, int], shards: ArrayShards) -> dict[str, dict[int, int]]:
@@ -70,23 +107,39 @@ class Divider:
 
     def __init__(self, table: p4.TableSignature, shards: TableShards, base: Mapping[bytes, bytes]) -> None:
         self._order, self._base = Order(table, shards), base
-        self._rows: AtHome | InOrder | None = None
+        self._rows: AtHome | InOrder = AtHome(self._order)
+        self._opening = self._read_base()
+
+    def open(self) -> Steps[None]:
+        """Read the base, unless that is done. Several callers may take turns at it, and any may give up."""
+        for _ in self._opening:
+            yield
+
+    def shard_of(self, key: bytes) -> int:
+        """Once it is open, say which shard has a row of a table without priorities."""
+        return self._rows.shard_of(key) if isinstance(self._rows, InOrder) else self._order.home(key)
 
     def divide(
         self, changes: Sequence[Change], earlier: Callable[[], Iterable[Change]]
     ) -> Steps[dict[int, list[Change]]]:
         """Return changes by shard. `earlier` gives changes with the same sum as all that it has divided."""
-        if self._rows is None:
-            self._rows = AtHome(self._order)
-            yield from _catch_up(self._rows, self._inserts())
+        yield from self.open()
         if isinstance(self._rows, AtHome):
-            was_overfull = self._rows.is_overfull
             divided = yield from _divided(self._rows, changes)
-            if not (was_overfull or self._rows.is_overfull):
+            if not self._rows.is_overfull:
                 return divided
-            self._rows = InOrder(self._order)
-            yield from _catch_up(self._rows, chain(self._inserts(), earlier()))
+            yield from self._keep_all_rows(earlier())
         return (yield from _divided(self._rows, changes))
+
+    def _read_base(self) -> Steps[None]:
+        yield from _catch_up(self._rows, self._inserts())
+        if isinstance(self._rows, AtHome) and self._rows.is_overfull:
+            yield from self._keep_all_rows(())
+
+    def _keep_all_rows(self, changes: Iterable[Change]) -> Steps[None]:
+        rows = InOrder(self._order)
+        yield from _catch_up(rows, chain(self._inserts(), changes))
+        self._rows = rows
 
     def _inserts(self) -> Iterator[Change]:
         return (Change(key, value, is_new=True) for key, value in self._base.items())

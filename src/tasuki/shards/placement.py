@@ -123,6 +123,10 @@ class InOrder:
                     before[key] = after[key] = position
         return self._differences(before, earlier, after)
 
+    def shard_of(self, key: bytes) -> int:
+        """The table must have no priorities."""
+        return bisect_right(self._boundaries, self._order.position(key, 0))
+
     def _remove(self, key: bytes) -> bytes | None:
         if (value := self._values.pop(key, None)) is None:
             return None

@@ -18,6 +18,7 @@ from typing import TypeVar
 import msgspec
 
 from tasuki import p4
+from tasuki.entries.banks import dump_bank
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal, SwitchModel, needs_of, table_blocks
 from tasuki.shards import UNSHARDED, ArrayShards, Sharding, choose_sharding, sharded_entries, sharded_program
@@ -398,7 +399,7 @@ def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> t
     program, banks = sharded_program(program, split.sharding), []
     for segment in split.segments:
         registers = {register.name for register in segment.registers}
-        banks.append(p4.dump_entries(entries.restrict(set(segment.tables), registers), program))
+        banks.append(dump_bank(entries.restrict(set(segment.tables), registers), program))
     return tuple(banks)
 
 

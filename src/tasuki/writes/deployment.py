@@ -9,9 +9,11 @@ from dataclasses import dataclass, field
 from msgspec import structs
 
 from tasuki.digests import digest
-from tasuki.entries import Catalog, Change, CheckedUpdate, Contents, Kind, Rejection, Schema, Space, View
-from tasuki.entries.items import ORDER_BITS, Step, decode_changes, encode, has_idle_timeout
+from tasuki.entries import Catalog, Change, Contents, Kind, Rejection, Schema, Space, View
+from tasuki.entries.items import ORDER_BITS, Step, decode_changes, encode, has_idle_timeout, has_sources
 from tasuki.entries.merging import Edit, Merged, merge
+from tasuki.entries.rows import Items
+from tasuki.entries.runs import Checked, Run
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
@@ -51,7 +53,7 @@ class Write:
     `places` has each update's place in its request, if that is not its index. `progress` goes in its receipt.
     """
 
-    updates: Sequence[CheckedUpdate | Rejection]
+    updates: Checked
     atomic: bool = True
     repeatable: Repeatable | None = None
     places: Sequence[int] | None = None
@@ -142,7 +144,7 @@ class DeploymentWrites:
         """Those with other entries that it may be given, each with its encoded catalog."""
         self._two_banks: list[TwoBanks] | None = None
         self._written_at: defaultdict[Space, dict[bytes, int]] = defaultdict(dict)
-        """The revision that last wrote each row with an idle time-out."""
+        """The revision that last wrote each row with an idle time-out, oldest first."""
         self._branches = stored.head.branches
         self._decided: dict[int, dict[Space, list[Change]]] = {}
         self._saving: tuple[int, dict[int, Record]] | None = None
@@ -250,14 +252,17 @@ class DeploymentWrites:
         return self.replay(catalog, self._all_records(lineage))
 
     @staticmethod
-    def replay(catalog: Catalog, records: list[Record]) -> Generator[None, None, Contents]:
-        """Work out the entries that a log leaves of a base."""
-        contents, step = Contents(catalog.base), Step(_CHANGES_IN_A_STEP)
+    def replay(
+        catalog: Catalog, records: list[Record], known: Mapping[Space, Items] | None = None
+    ) -> Generator[None, None, Contents]:
+        """Work out the entries that a log leaves of a base. Those of some plain spaces may be `known`."""
+        contents, known = Contents(), known or {}
+        for space, held in {**catalog.base, **known}.items():
+            yield from contents.fill(space, held)
         for record in records:
             for space, encoded in record.changes.items():
-                for change in decode_changes(encoded):
-                    if step.is_full_after(change.value, contents.put(space, change.key, change.value)):
-                        yield
+                if space not in known:
+                    yield from _replay_changes(space, decode_changes(encoded), contents)
             yield
         return contents
 
@@ -367,14 +372,15 @@ class DeploymentWrites:
             holders = [other for other in sharing if other.can_hold(space)]
             return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
 
-        if merged.rewritten or any(map(has_a_past, merged.cut_off)):
-            lineage = self._branch(lineage, schema, _without(self._log_of(lineage), merged.cut_off))
+        if merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
+            records = yield from _without(self._log_of(lineage), merged.cut_off, merged.patched)
+            lineage = self._branch(lineage, schema, records)
             self._opened[lineage] = _Opened(merged.catalog, Contents())
             if merged.rewritten:
                 self._note(log.revision_after(self.revision), {lineage: merged.rewritten})
-            self._opened[lineage] = _Opened(
-                merged.catalog, (yield from self._replay(lineage, merged.catalog))
-            )
+            known = {space: merged.result.spaces[space] for space in merged.large_spaces}
+            contents = yield from self.replay(merged.catalog, self._all_records(lineage), known)
+            self._opened[lineage] = _Opened(merged.catalog, contents)
         self._coming = lineage, schema
         return lineage
 
@@ -426,17 +432,8 @@ class DeploymentWrites:
             raise UnavailableError("A switch has seen later writes than the store holds. Nothing may change.")
         latest, transaction = self.latest, self._transaction()
         revision = log.revision_after(self.revision)
-        rejections: dict[int, Rejection] = {}
         try:
-            for index, update in enumerate(write.updates):
-                if isinstance(update, Rejection):
-                    rejection: Rejection | None = update
-                else:
-                    rejection = yield from transaction.apply(update, revision << ORDER_BITS | index)
-                if rejection:
-                    rejections[write.places[index] if write.places else index] = rejection
-                    if write.atomic:
-                        break
+            rejections = yield from _apply_all(write, transaction, revision << ORDER_BITS)
             if write.is_a_trial or (write.atomic and rejections):
                 yield from transaction.roll_back()
         except BaseException:
@@ -534,10 +531,9 @@ class DeploymentWrites:
         for space, each in changes.items():
             written_at = self._written_at[space]
             for change in each:
+                written_at.pop(change.key, None)
                 if change.value is not None and has_idle_timeout(change.value):
                     written_at[change.key] = revision
-                elif written_at:
-                    written_at.pop(change.key, None)
 
     # Saving
 
@@ -584,6 +580,44 @@ class DeploymentWrites:
                 self._forget_receipt(key)
 
 
+def _apply_all(
+    write: Write, transaction: JointTransaction, first_order: int
+) -> Generator[None, None, dict[int, Rejection]]:
+    """Carry out a write's updates, and return the rejections. An atomic one stops at the first."""
+    rejections, index = {}, 0
+    for part in write.updates:
+        if isinstance(part, Run) and transaction.apply_run(part, first_order + index):
+            index += len(part.keys)
+            yield
+            continue
+        for update in part.updates() if isinstance(part, Run) else [part]:
+            if isinstance(update, Rejection):
+                rejection: Rejection | None = update
+            else:
+                rejection = yield from transaction.apply(update, first_order + index)
+            if rejection:
+                rejections[write.places[index] if write.places else index] = rejection
+                if write.atomic:
+                    return rejections
+            index += 1
+    return rejections
+
+
+def _replay_changes(space: Space, changes: list[Change], contents: Contents) -> Generator[None, None, None]:
+    step = Step(_CHANGES_IN_A_STEP)
+    for start in range(0, len(changes), _CHANGES_IN_A_STEP):
+        some = changes[start : start + _CHANGES_IN_A_STEP]
+        plain = {each.key: each.value for each in some if each.value and not has_sources(each.value)}
+        if len(plain) == len(some) and contents.is_plain(space):
+            olds = list(map(contents.spaces[space].get, plain))
+            contents.put_all(space, list(plain), list(plain.values()), olds)
+            yield
+            continue
+        for change in some:
+            if step.is_full_after(change.value, contents.put(space, change.key, change.value)):
+                yield
+
+
 def _shared_tables(
     one: tuple[Build, Schema, Contents], other: tuple[Build, Schema, Contents]
 ) -> list[TwoBanks]:
@@ -603,11 +637,17 @@ def _shared_tables(
     return banks
 
 
-def _without(records: list[Record], spaces: set[Space]) -> list[Record]:
-    """Return a log without its changes to some spaces."""
+def _without(
+    records: list[Record], spaces: set[Space], keys: Mapping[Space, set[bytes]]
+) -> Generator[None, None, list[Record]]:
+    """Return a log without its changes to some spaces, and to some keys of others."""
     kept = []
     for record in records:
         changes = {space: each for space, each in record.changes.items() if space not in spaces}
+        for space in changes.keys() & keys.keys():
+            others = [each for each in decode_changes(changes.pop(space)) if each.key not in keys[space]]
+            changes |= {space: encode(others)} if others else {}
+            yield
         if changes:
             kept.append(Record(record.revision, changes))
     return kept

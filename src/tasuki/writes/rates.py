@@ -4,9 +4,11 @@ from tasuki.errors import QuotaError
 
 WRITES_PER_S = 2_000
 UPDATES_PER_S = 50_000
+ROWS_OF_A_RUN_FOR_AN_UPDATE = 8
+"""So many cost the leader no more than one update that is decided by itself."""
 BURST_S = 2.0
 LONGEST_WAIT_S = 20.0
-BYTES_PER_S = 8 << 20
+BYTES_PER_S = 16 << 20
 BURST_BYTES = 64 << 20
 
 

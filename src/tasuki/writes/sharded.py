@@ -6,7 +6,7 @@ shard has a row depends only on the table's rows at that revision, so a new lead
 fed.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -45,6 +45,14 @@ class ShardedLog(Log):
         for name, shards in self.tables.items():
             base = catalog.base.get(Space(Kind.ROW, name), {})
             self._dividers[name] = Divider(catalog.schema.tables[name], shards, base)
+
+    def open(self, tables: Set[str]) -> Steps[None]:
+        """Prepare for `shard_of` in some tables."""
+        for name in self.tables.keys() & tables:
+            yield from self._dividers[name].open()
+
+    def shard_of(self, table: str, key: bytes) -> int:
+        return self._dividers[table].shard_of(key) if table in self.tables else 0
 
     def divide(self, through: int) -> Steps[list[Record]]:
         """Return the records that `extend` needs next. The source must not be compacted beyond the last."""

@@ -1,6 +1,7 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -19,11 +20,13 @@ from tasuki.entries import (
     Transaction,
     Verb,
 )
-from tasuki.entries.contents import MOST_BYTES
+from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
-from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in
+from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in, value_of
+from tasuki.entries.packed import keys_that_differ
 from tasuki.entries.rows import rates_table
+from tasuki.entries.runs import Run
 from tasuki.p4.key_conversion import CannotFollowError
 
 _ITEMS_IN_A_STEP = 500
@@ -33,9 +36,9 @@ _TOO_MANY = Rejection(
 )
 _TOO_LARGE = Rejection(
     Code.RESOURCE_EXHAUSTED,
-    f"a write may change {MOST_BYTES >> 20} MiB, counting the rows that follow a group",
+    f"a write may change {MOST_BYTES_IN_A_WRITE >> 20} MiB, counting the rows that follow a group",
 )
-_MOST_WORK_BYTES = 16 * MOST_BYTES
+_MOST_WORK_BYTES = 16 * MOST_BYTES_IN_A_WRITE
 """Of all the values that a write makes, with those that it overwrites or takes back itself."""
 _USUAL_GROWTH = 2
 """A switch has a whole word for each number, of which the log has only the bytes that it needs."""
@@ -69,10 +72,9 @@ class TwoBanks:
 
     def count(self) -> Generator[None, None, None]:
         self.size = len(self.one.spaces[self.space])
-        for number, key in enumerate(self.other.spaces[self.space], 1):
-            self.size += self.rows_for(key) - (key in self.one.spaces[self.space])
-            if not number % _ITEMS_IN_A_STEP:
-                yield
+        for keys in keys_that_differ(self.other.spaces[self.space], self.one.spaces[self.space]):
+            self.size += len(keys)
+            yield
         fewer = min(len(self.one.spaces[self.space]), len(self.other.spaces[self.space]))
         if self.capacity_if_unlike and self.size > fewer:
             self.capacity = self.capacity_if_unlike
@@ -156,6 +158,49 @@ class JointTransaction:
                     self._count(space, value, -1)
         return rejection
 
+    def apply_run(self, run: Run, first_order: int) -> bool:
+        """Do at once what `apply` would to each update of a run, if that is sure to reject none of them.
+
+        Otherwise change nothing, and return False.
+        """
+        space, keys, contents = run.space, run.keys, self._own.contents
+        if self._newest or not contents.is_plain(space) or not self._is_plain_everywhere(space):
+            return False
+        olds, is_an_insert = list(map(contents.spaces[space].get, keys)), run.verb is Verb.INSERT
+        if olds.count(None) != is_an_insert * len(keys) or len(set(keys)) < len(keys):
+            return False
+        orders = (
+            range(first_order, first_order + len(keys)) if is_an_insert else map(order_in, filter(None, olds))
+        )
+        values = list(map(value_of, orders, run.bodies))
+        schemas = [version.schema for version in (self._latest, *self._others)]
+        widest = max(schema.row_bytes[space.name] for schema in schemas)
+        lengths = Counter(map(len, values))
+        values_bytes = sum(length * count for length, count in lengths.items())
+        padding_bytes = sum(
+            max(0, widest - _USUAL_GROWTH * length) * count for length, count in lengths.items()
+        )
+        size_bytes = sum(map(len, keys)) + values_bytes + padding_bytes
+        if (
+            len(contents.spaces[space]) + is_an_insert * len(keys) > min(s.capacity(space) for s in schemas)
+            or contents.size_bytes + size_bytes > MOST_BYTES
+            or self.size_bytes + size_bytes > MOST_BYTES_IN_A_WRITE
+            or self._work_bytes + values_bytes > _MOST_WORK_BYTES
+        ):
+            return False
+        self._own.put_all(space, keys, values, olds)
+        self.size_bytes += size_bytes
+        self.unlogged_bytes += padding_bytes
+        self._work_bytes += values_bytes
+        return True
+
+    def _is_plain_everywhere(self, space: Space) -> bool:
+        """Say whether a row that the latest version allows needs nothing but room, in any of its lineage."""
+        latest = self._latest.schema
+        if rates_table(latest, space) or any(banks.space == space for banks in self._sizes_before):
+            return False
+        return all(version.schema.allows_all_of(latest, space) for version in self._others)
+
     def _weigh(self, steps: Sequence[_Step]) -> Rejection | None:
         """Count what some steps have written. Reject them if the write, or the groups, are then too large."""
         has_grown = False
@@ -168,7 +213,7 @@ class JointTransaction:
         for version in (self._latest, *self._others) if has_grown else ():
             if version.contents.groups_bytes(version.schema) > MOST_GROUPS_BYTES:
                 return Rejection(Code.RESOURCE_EXHAUSTED, TOO_MANY_GROUPS)
-        return _TOO_LARGE if self.size_bytes > MOST_BYTES else None
+        return _TOO_LARGE if self.size_bytes > MOST_BYTES_IN_A_WRITE else None
 
     def _count(self, space: Space, value: bytes, times: int) -> int:
         """Add a value to the sizes, or take it off. Return how many calls its list has."""

@@ -16,7 +16,7 @@ from tasuki.emulator.engine.codegen.program import Compiled
 from tasuki.emulator.engine.jit.backend import compile_function
 from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.memory import zeroed
-from tasuki.emulator.engine.tables import Shape
+from tasuki.emulator.engine.row_format import Shape
 from tasuki.errors import UnsupportedError
 from tasuki.forwarding.packets import Exit, Rule, record
 

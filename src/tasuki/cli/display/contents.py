@@ -1,22 +1,26 @@
 """A deployment's tables and their entries."""
 
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
 from tasuki import api
-from tasuki.cli.display.words import Lines, counted, few, plain, table
+from tasuki.cli.display.words import Lines, counted, few, table
 from tasuki.client import rows
 
 
-def entries(found: api.Entries, signatures: Mapping[str, api.TableSummary]) -> Lines:
+def entries(
+    head: api.Entries, found: Iterable[api.Row], signatures: Mapping[str, api.TableSummary]
+) -> Iterator[str]:
     """Plain lines and no grid, since a table may have a million rows and is most often searched."""
-    count = counted(sum(row["table"] in signatures for row in found.table_entries), "entry", "entries")
-    yield plain(f"Version {found.version} has {count} at revision {found.revision}.")
-    for name, held in itertools.groupby(found.table_entries, key=itemgetter("table")):
+    count = counted(
+        sum(count for name, count in head.counts.items() if name in signatures), "entry", "entries"
+    )
+    yield f"Version {head.version} has {count} at revision {head.revision}."
+    for name, held in itertools.groupby(found, key=itemgetter("table")):
         if name in signatures:
-            yield plain(f"\n{name}", "bold")
-            yield plain("\n".join(f"  {_entry(row, signatures[name])}" for row in held))
+            yield f"\n{name}"
+            yield from (f"  {_entry(row, signatures[name])}" for row in held)
 
 
 def _entry(row: api.Row, signature: api.TableSummary) -> str:

@@ -162,14 +162,17 @@ def apply(
         raise typer.BadParameter("--watch needs --undo-if-drops")
     with session.progress("Reading"):
         given = preprocessing(defines, include_dirs)
-        wanted = [read_deployment(file, name=name, preprocessing=given) for file in files]
+        wanted = [
+            read_deployment(file, name=name, preprocessing=given, parses_large_entries=False)
+            for file in files
+        ]
     wait_s, is_any_refused = timeout_s if wait or undo_if_drops is not None else None, False
     for each, body in wanted:
         same = None if force else session.client.version_that_is(each, body)
         if same and base_version in (None, same.number):
             _say_unchanged(session, each, same, wait_s=wait_s)
             continue
-        send = partial(session.client.apply, each, body, base_version=base_version, message=message)
+        send = partial(_upload, session, each, body, base_version, message)
         if undo_if_drops is None:
             is_any_refused |= not submit(session, each, send, wait_s=wait_s)
             continue
@@ -178,6 +181,15 @@ def apply(
         guarded.raise_if_failed()
     if is_any_refused:
         raise typer.Exit(ExitCode.REFUSED)
+
+
+def _upload(
+    session: "Session", name: str, body: bytes, base_version: int | None, message: str | None
+) -> "api.Acknowledgement":
+    with session.progress_bar("Uploading") as report:
+        return session.client.apply(
+            name, body, base_version=base_version, message=message, on_progress=report
+        )
 
 
 def _say_unchanged(session: "Session", name: str, same: "api.Version", *, wait_s: float | None) -> None:
@@ -284,7 +296,10 @@ def plan(
     replay_s = (sample_s or api.USUAL_SAMPLING_S) if replay else None
     client, given = session.client, preprocessing(defines, include_dirs)
     with session.progress("Splitting and placing"):
-        bodies = dict(read_deployment(file, name=name, preprocessing=given) for file in files)
+        bodies = dict(
+            read_deployment(file, name=name, preprocessing=given, parses_large_entries=False)
+            for file in files
+        )
         if len(bodies) < len(files):
             raise typer.BadParameter("each file must be of another deployment")
         plans = (

@@ -1,18 +1,24 @@
 """`tasuki entries`: a deployment's tables, as if they were all on one switch."""
 
-from collections.abc import Iterable
+import itertools
+import json
+import sys
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from tasuki.cli.remote.options import Name, remote
+from tasuki.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki import api
     from tasuki.cli.remote.session import Session
 
 app = typer.Typer(no_args_is_help=True, help="Read and write a deployment's table entries, under traffic.")
+
+_LINES_AT_ONCE = 2000
 
 TableName = Annotated[str | None, typer.Argument(help="By its name in the source, or the last part of that.")]
 Words = Annotated[
@@ -46,8 +52,25 @@ def list_entries(session: "Session", name: Name, table: TableName = None) -> Non
     from tasuki.client import rows
 
     tables = {each.name: each for each in session.client.tables(name)}
-    found = session.client.entries(name, table=rows.resolve(table, tables, "table") if table else None)
-    session.show(found, lambda _: display.entries(found, tables))
+    head, found = session.client.stream_entries(
+        name, table=rows.resolve(table, tables, "table") if table else None
+    )
+    lines = _as_json(head, found) if session.as_json else display.entries(head, found, tables)
+    printed, total = 0, sum(head.counts.values())
+    with session.progress_bar("Listing") as report:
+        while some := list(itertools.islice(lines, _LINES_AT_ONCE)):
+            print((printable_json if session.as_json else printable)("\n".join(some)))
+            if not sys.stdout.isatty():
+                report(printed := printed + len(some), total)
+
+
+def _as_json(head: "api.Entries", found: "Iterable[api.Row]") -> Iterator[str]:
+    """Yield the lines of an object that has each row on one."""
+    total = sum(head.counts.values())
+    yield f'{{\n  "version": {head.version},\n  "revision": {head.revision},\n  "table_entries": ['
+    for number, row in enumerate(found, 1):
+        yield f"    {json.dumps(row)}{',' * (number < total)}"
+    yield "  ]\n}"
 
 
 @app.command()

@@ -53,6 +53,27 @@ class Terminal:
 
         yield report
 
+    @contextlib.contextmanager
+    def progress_bar(self, words: str) -> Iterator[Callable[[int, int], None]]:
+        """On a terminal, a bar from the first report of how much is done, and of how much, until all is."""
+        from rich.progress import Progress
+
+        console = Console(stderr=True)
+        bar = Progress(console=console, transient=True, redirect_stdout=False)
+        task = bar.add_task(words)
+
+        def report(done: int, total: int) -> None:
+            bar.update(task, completed=done, total=total)
+            if console.is_terminal and done < total:
+                bar.start()
+            elif bar.live.is_started:
+                bar.stop()
+
+        try:
+            yield report
+        finally:
+            report(0, 0)
+
 
 @dataclass(frozen=True, slots=True)
 class Session(Terminal):

@@ -4,10 +4,12 @@ import asyncio
 import hmac
 import secrets
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import Annotated, Any, ClassVar
 
 from fastapi import Depends, HTTPException, Request, Response
@@ -21,16 +23,21 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import Leader
 from tasuki.control.views import Counts
 from tasuki.digests import digest
-from tasuki.errors import EndedTokenError, ForbiddenError, UnavailableError
+from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
 from tasuki.json_text import as_utf8, reject_repeated_keys
-from tasuki.rollout import Caller, Deployment, Situation, State, intent, repeats, tenancy
+from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
+from tasuki.rollout import Caller, Deployment, Situation, State, intent, repeats, tenancy, version_key
+from tasuki.rollout.state import Version
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
 
-LARGEST_DEPLOYMENT_BYTES = 64 << 20
+LARGEST_SUBMISSION_BYTES = 64 << 20
+LARGEST_DEPLOYMENT_IN_MEMORY_BYTES = 16 << 20
+SLOWEST_UPLOAD_BYTES_PER_S = 1 << 20
 LARGEST_BODY_BYTES = 1 << 20
 LONGEST_HOLD_S = 1.0
 BODY_TIMEOUT_S = 60.0
+_UPLOAD = "upload"
 FIND_LEADER_WITHIN_S = 2.0
 """The caller is better off with another orchestrator than with one that is cut off from the store."""
 LONG_ANSWER_BYTES = 256 << 10
@@ -92,6 +99,13 @@ class RequestContext:
 
     def find(self, name: str) -> Deployment:
         return intent.find(self.state, self.full_name(name))
+
+    def find_version(self, name: str, number: int) -> Version:
+        deployment = self.find(name)
+        version = self.state.versions.get(version_key(deployment.id, number))
+        if version is None:
+            raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
+        return version
 
 
 async def _context(request: Request) -> RequestContext:
@@ -207,7 +221,7 @@ class GuardedRoute(APIRoute):
                 turn = context.server.queues.turn(context.tenant, is_read=is_read)
                 request.scope["turn"] = await held.enter_async_context(turn)
                 if not is_read:  # Nothing may change before the whole request has come.
-                    body = as_utf8(await read_body(request, self.largest_body_bytes))
+                    body = as_utf8(await self._read_body(request, held))
                     if self.body_field:  # Routes that parse their own bodies check them in a worker.
                         reject_repeated_keys(body, "The body")
                     request = _with_json(request, body)
@@ -223,6 +237,9 @@ class GuardedRoute(APIRoute):
                 return response
 
         return guarded
+
+    async def _read_body(self, request: Request, held: AsyncExitStack) -> bytes:
+        return await read_body(request, self.largest_body_bytes)
 
     async def _keyed(self, request: Request, context: RequestContext) -> repeats.Keyed | None:
         """Identify a request that has an idempotency key. A tenant's name may later be given to another."""
@@ -259,8 +276,37 @@ class _LongAnswer(Response):
 
 
 class SubmissionRoute(GuardedRoute):
-    largest_body_bytes = LARGEST_DEPLOYMENT_BYTES
+    largest_body_bytes = LARGEST_SUBMISSION_BYTES
     keeps_its_own_keys = True
+
+
+class DeploymentRoute(SubmissionRoute):
+    """A long body goes to a file as it comes, and only a worker reads that. See `sent_deployment`."""
+
+    largest_body_bytes = MAX_DEPLOYMENT_BYTES
+
+    async def _read_body(self, request: Request, held: AsyncExitStack) -> bytes:
+        body, file = bytearray(), None
+        try:
+            async for piece in _pieces_of_body(request, self.largest_body_bytes):
+                body += piece
+                if len(body) > LARGEST_DEPLOYMENT_IN_MEMORY_BYTES:
+                    file = file or held.enter_context(NamedTemporaryFile(prefix="tasuki-upload-"))  # noqa: SIM115
+                    await asyncio.to_thread(file.write, body)
+                    body.clear()
+            if file:
+                file.write(body)
+                file.flush()
+                request.scope[_UPLOAD] = Path(file.name)
+        except OSError as error:
+            raise UnavailableError(f"The leader cannot take so long a body now: {error.strerror}.") from None
+        return b"" if file else bytes(body)
+
+
+async def sent_deployment(request: Request) -> bytes | Path:
+    """Return the body of a request to a `DeploymentRoute`, or the file that has it."""
+    upload: Path | None = request.scope.get(_UPLOAD)
+    return upload or await request.body()
 
 
 class OperatorRoute(GuardedRoute):
@@ -268,19 +314,26 @@ class OperatorRoute(GuardedRoute):
 
 
 async def read_body(request: Request, largest_bytes: int) -> bytes:
-    too_large = HTTPException(413, f"The body may have {largest_bytes >> 20} MiB at most.")
+    return b"".join([piece async for piece in _pieces_of_body(request, largest_bytes)])
+
+
+async def _pieces_of_body(request: Request, largest_bytes: int) -> AsyncIterator[bytes]:
+    too_large = HTTPException(413, f"The body may have {largest_bytes >> 20:,} MiB at most.")
     if int(request.headers.get("Content-Length", 0)) > largest_bytes:
         raise too_large
-    body = bytearray()
-    try:
-        async with asyncio.timeout(None if request.scope.get(HAS_ARRIVED) else BODY_TIMEOUT_S):
-            async for chunk in request.stream():
-                body += chunk
-                if len(body) > largest_bytes:
-                    raise too_large
-    except (TimeoutError, ClientDisconnect):
-        raise HTTPException(408, f"The whole body must arrive within {BODY_TIMEOUT_S:.0f} s.") from None
-    return bytes(body)
+    pieces, size_bytes, began_s = request.stream(), 0, asyncio.get_running_loop().time()
+    while True:
+        allowed_s = max(BODY_TIMEOUT_S, size_bytes / SLOWEST_UPLOAD_BYTES_PER_S)
+        try:
+            async with asyncio.timeout_at(None if request.scope.get(HAS_ARRIVED) else began_s + allowed_s):
+                piece = await anext(pieces, None)
+        except (TimeoutError, ClientDisconnect):
+            raise HTTPException(408, f"The whole body must arrive within {allowed_s:.0f} s.") from None
+        if piece is None:
+            return
+        if (size_bytes := size_bytes + len(piece)) > largest_bytes:
+            raise too_large
+        yield piece
 
 
 def _with_json(request: Request, body: bytes) -> Request:

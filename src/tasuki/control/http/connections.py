@@ -11,7 +11,7 @@ from typing import Any
 from uvicorn.protocols.http.flow_control import FlowControl
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
-from tasuki.control.http.access import HAS_ARRIVED, LARGEST_DEPLOYMENT_BYTES
+from tasuki.control.http.access import HAS_ARRIVED, LARGEST_SUBMISSION_BYTES
 from tasuki.control.http.problems import problem
 from tasuki.wire.listener import ConnectionLimit
 from tasuki.wire.peers import Origin, origin_of
@@ -139,7 +139,7 @@ class BoundedConnection(HttpToolsProtocol):
         self._body_bytes_due = next(
             (int(value) for name, value in self.headers if name == b"content-length"), 0
         )
-        self._allowance_bytes = 2 * LARGEST_DEPLOYMENT_BYTES
+        self._allowance_bytes = 2 * LARGEST_SUBMISSION_BYTES
         super().on_headers_complete()
 
     def on_message_complete(self) -> None:

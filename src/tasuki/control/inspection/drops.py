@@ -11,10 +11,16 @@ from itertools import islice
 import msgspec
 
 from tasuki import api, p4
-from tasuki.control.inspection import answers
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
-from tasuki.control.inspection.traces import MOST_COPIES, Snapshot, most_passes, port_of, serving, snapshot_of
+from tasuki.control.inspection.traces import (
+    MOST_COPIES,
+    Snapshot,
+    answer_from_snapshot,
+    most_passes,
+    port_of,
+    serving,
+)
 from tasuki.control.leader import Leader
 from tasuki.control.request import read_request
 from tasuki.errors import NotFoundError, UnavailableError
@@ -43,9 +49,8 @@ async def sample_drops(
     sampled, dropped = await leader.workers.run(partial(_commonest, encoded, wanted.most_packets), tenant)
     if not dropped:
         return api.DropSamples(sampled=sampled, drops=()).model_dump_json().encode()
-    snapshot = await snapshot_of(leader, deployment)
-    explaining = partial(_explained_samples, sampled, snapshot, dropped)
-    return await leader.workers.run(partial(answers.encoded, explaining), tenant)
+    explaining = partial(_explained_samples, sampled, dropped=dropped)
+    return await answer_from_snapshot(leader, deployment, explaining, tenant)
 
 
 async def send_packet(

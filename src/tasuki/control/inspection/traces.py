@@ -3,11 +3,12 @@
 The segments give the route, the carried values and the verdict. `narration` gives the steps of the source.
 """
 
+import contextlib
 import copy
 import time
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
@@ -24,6 +25,7 @@ from tasuki.control.inspection.splits import split_of
 from tasuki.control.leader import Leader
 from tasuki.control.request import read_request
 from tasuki.entries import View
+from tasuki.entries.excerpts import Excerpt, Lookup
 from tasuki.errors import ConflictError, InputError, UnavailableError
 from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
@@ -35,6 +37,9 @@ from tasuki.trial import Passes, changed_fields, copies_of
 
 MOST_COPIES = 64
 """Of one packet, that are searched for one which the program does not drop."""
+_MOST_ROUNDS = 64
+
+_EntriesOf = Callable[[Release], Awaitable[View]]
 
 
 class PagedCells(dict[int, int]):
@@ -96,9 +101,46 @@ async def trace(
     leader: Leader, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
 ) -> bytes:
     """Return an `api.Trace` as JSON."""
-    snapshot = await snapshot_of(leader, deployment, port=packet.port)
-    following = partial(follow, snapshot, packet.port, packet.frame_bytes())
-    return await leader.workers.run(partial(answers.encoded, following), tenant)
+    following = partial(follow, port=packet.port, frame=packet.frame_bytes())
+    return await answer_from_snapshot(leader, deployment, following, tenant, port=packet.port)
+
+
+async def answer_from_snapshot(
+    leader: Leader,
+    deployment: Deployment,
+    work: Callable[[Snapshot], api.Document],
+    tenant: str | None,
+    *,
+    port: int | None = None,
+) -> bytes:
+    """Have a worker run a few packets, with only the rows that they meet. Return its answer as JSON."""
+    with contextlib.ExitStack() as views:
+        taken: list[tuple[Excerpt, View, Callable[[str, bytes], int]]] = []
+
+        def pick(view: View) -> tuple[Excerpt, View]:
+            return Excerpt(view), views.enter_context(contextlib.closing(view.fixed()))
+
+        async def take_excerpt(release: Release) -> View:
+            excerpt, whole = (await leader.entries.read(deployment.name, pick, of=release)).found
+            shard_of = await leader.entries.shard_finder(deployment, release, excerpt.large_tables)
+            taken.append((excerpt, whole, shard_of))
+            return excerpt
+
+        snapshot = await snapshot_of(leader, deployment, port=port, entries_of=take_excerpt)
+        excerpt, whole, shard_of = taken[-1]
+        for _ in range(_MOST_ROUNDS):
+            outcome = await leader.workers.run(partial(_answer_or_ask, work, snapshot, excerpt), tenant)
+            if isinstance(outcome, bytes):
+                return outcome
+            excerpt.answer(outcome, whole, shard_of)
+    raise InputError(f"The packet meets more than {_MOST_ROUNDS} rows of large tables, one after the other.")
+
+
+def _answer_or_ask(
+    work: Callable[[Snapshot], api.Document], snapshot: Snapshot, excerpt: Excerpt
+) -> bytes | set[Lookup]:
+    answer = answers.encoded(partial(work, snapshot))
+    return excerpt.unanswered or answer
 
 
 def serving(situation: Situation, deployment: Deployment) -> tuple[Generation, Release]:
@@ -117,21 +159,25 @@ def port_of(situation: Situation, deployment: Deployment, number: int) -> Port:
     return ports[number]
 
 
-async def snapshot_of(leader: Leader, deployment: Deployment, *, port: int | None = None) -> Snapshot:
+async def snapshot_of(
+    leader: Leader, deployment: Deployment, *, port: int | None = None, entries_of: _EntriesOf | None = None
+) -> Snapshot:
     """Take it of the version that serves, and again of the next if that one is gone before it is whole."""
     while True:
         situation = leader.situation()
         if port is not None:
             port_of(situation, deployment, port)
         try:
-            return await _take_snapshot(leader, situation, deployment)
+            return await _take_snapshot(leader, situation, deployment, entries_of)
         except UnavailableError:
             if serving(leader.situation(), deployment)[1].serial == serving(situation, deployment)[1].serial:
                 raise
 
 
-async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deployment) -> Snapshot:
-    snapshot = await snapshot_without_registers(leader, situation, deployment)
+async def _take_snapshot(
+    leader: Leader, situation: Situation, deployment: Deployment, entries_of: _EntriesOf | None
+) -> Snapshot:
+    snapshot = await snapshot_without_registers(leader, situation, deployment, entries_of)
     _, release = serving(situation, deployment)
     registers: dict[str, PagedCells] = {}
     for segment in release.chain.segments:
@@ -148,8 +194,13 @@ async def _take_snapshot(leader: Leader, situation: Situation, deployment: Deplo
 
 
 async def snapshot_without_registers(
-    leader: Leader, situation: Situation, deployment: Deployment
+    leader: Leader, situation: Situation, deployment: Deployment, entries_of: _EntriesOf | None = None
 ) -> Snapshot:
+    """It has a copy of all the entries, or else what `entries_of` its release gives."""
+
+    async def copy_all(release: Release) -> View:
+        return (await leader.entries.read(deployment.name, View.copy, of=release)).found
+
     current, release = serving(situation, deployment)
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)
@@ -160,7 +211,7 @@ async def snapshot_without_registers(
         document,
         current,
         split,
-        (await leader.entries.read(deployment.name, View.copy, of=release)).found,
+        await (entries_of or copy_all)(release),
         {},
         frozenset(situation.observed.down),
         release.chain.tenant_mtu_bytes(situation.fabric.mtu_bytes),

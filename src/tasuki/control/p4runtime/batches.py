@@ -12,7 +12,7 @@ before them, and one that goes on to set counters or registers stores its whole 
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -27,11 +27,13 @@ from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.entries import TableEntry, Verb, View
+from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
 from tasuki.entries.schema import TOO_MANY_KEYS
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.epochs import of_epoch
 from tasuki.p4.limits import MAX_MATCH_WORDS
 from tasuki.p4runtime.pipeline import Pipeline
+from tasuki.p4runtime.runs import table_forms
 from tasuki.p4runtime.strings import Translator, UnknownStringError
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
@@ -47,6 +49,7 @@ MOST_COUNTER_CELLS = 1 << 18
 """That one batch sets. An update that a later one overwrites whole does not count."""
 MOST_UNUSED_CELLS = 1 << 16
 """Of a deployment's counters that no table uses. No switch's room bounds those, and the leader keeps them."""
+_FEWEST_READ_IN_RUNS = 32
 _RESPONSE_BYTES = 256 << 10
 
 
@@ -167,6 +170,8 @@ async def _write_once(
         return batch
     if repeatable:
         entries.require_unused(switch.deployment, repeatable)
+    if earlier is None and (done := await _write_in_runs(switch, request, updates.encoded, how)):
+        return done
     batch = await _plan(switch, request, updates)
     switch.require_access()
     needs_an_edit = any(plan.settings for plan in batch.plans.values())
@@ -183,6 +188,31 @@ async def _write_once(
         if any(plan.counter for plan in batch.plans.values()):
             await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
         await _carry_out(switch, batch, how, earlier, needs_an_edit=needs_an_edit)
+    return batch
+
+
+async def _write_in_runs(
+    switch: Switch, request: p4r.WriteRequest, encoded: Sequence[bytes], how: Write
+) -> _Batch | None:
+    """Write a long batch without a `Plan` for each update, if all of them are usual rows. Else do nothing."""
+    if len(encoded) < _FEWEST_READ_IN_RUNS or request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
+        return None
+    pipeline = (await switch.config()).pipeline
+    forms, runs, pace = table_forms(pipeline), list[Run](), Pace()
+    for start in range(0, len(encoded), MOST_ROWS_IN_A_RUN):
+        for part in read_updates(list(encoded[start : start + MOST_ROWS_IN_A_RUN]), forms):
+            if not isinstance(part, Run):
+                return None
+            runs.append(part)
+        await pace.step()
+    tables = {table.name: table.signature for table in pipeline.tables.values()}
+    if not is_within_limits(runs, tables):
+        return None
+    switch.require_access()
+    batch, name = _Batch(len(encoded), is_atomic=request.atomicity in _ATOMIC), switch.deployment.name
+    how = replace(how, atomic=batch.is_atomic, progress=batch.progress(is_done=True))
+    batch.follow(await switch.leader.entries.write_runs(name, runs, tables, how, switch.context.tenant))
+    batch.stop_if_atomic()
     return batch
 
 

@@ -15,12 +15,14 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.pacing import Pace
 from tasuki.entries import MOST_UPDATES
+from tasuki.entries._reading import cut_protobuf
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 
 LARGEST_PART_BYTES = 2 << 20
 """Of one update, or of one entity that a read asks for."""
 
+_PARTS_IN_A_STEP = 5000
 _VARINT, _WITH_LENGTH = 0, 2
 _FIXED_BYTES = {1: 8, 5: 4}
 _LONGEST_VARINT_BITS = 70
@@ -63,7 +65,7 @@ async def take_apart(kind: type[Request], encoded: bytes, field: str) -> tuple[R
             raise _too_much(
                 f"Beside its {field}, a request may have {calls.LARGEST_IN_A_STREAM_BYTES >> 10} KiB."
             )
-        at = end
+        at = cut_protobuf(encoded, end, wanted_tag, min(_PARTS_IN_A_STEP, MOST_UPDATES - len(parts)), parts)
         await pace.step()
     return calls.parse(kind, bytes(rest)), parts
 

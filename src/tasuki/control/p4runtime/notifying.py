@@ -6,17 +6,17 @@ tenant's table can take more than its share of it.
 
 import asyncio
 import contextlib
-import itertools
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from typing import TypeVar
 
 from finsy.proto import p4r
 
 from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
-from tasuki.control.pacing import Pace
-from tasuki.entries import Kind, Space, TableEntry, TimedRow, View, items
+from tasuki.control.pacing import SLICE_S
+from tasuki.entries import Kind, Space, TableEntry, View, items
 from tasuki.errors import UnavailableError
 from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4runtime import tables
@@ -28,18 +28,18 @@ _ROWS_IN_A_READ = 1000
 _BYTES_IN_A_NOTIFICATION, _NOTIFIED_BYTES_PER_S = 256 << 10, 8 << 20
 _KEYS_OF_A_USUAL_ROW = 4
 """A row with more counts as so many rows."""
-_SCAN_PAUSE_S = 5e-6
-"""After a sweep, for each row that it passed over. So a large table is swept less often."""
 _LOOK_AGAIN_S = 0.1
 
+Found = TypeVar("Found")
 Offer = Callable[[Sequence[p4r.StreamMessageResponse]], None]
 
 
 async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
     """Run until cancelled."""
-    watches = switch.controllers.idle_watches
+    watches, is_behind = switch.controllers.idle_watches, False
     while True:
-        await asyncio.sleep(_LOOK_AGAIN_S)
+        await asyncio.sleep(SLICE_S if is_behind else _LOOK_AGAIN_S)
+        is_behind = False
         if not switch.controllers.arbiter.receivers():
             continue
         pipeline = await switch.serving_pipeline()
@@ -51,17 +51,20 @@ async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
             if old is None or (old.keys, old.key_changes) != (new.keys, new.key_changes):
                 watches[name] = IdleWatch(table.signature)
             with contextlib.suppress(*PASSING_ERRORS):
-                await _sweep(switch, pipeline, table, watches[name], offer)
+                is_behind |= await _sweep(switch, pipeline, table, watches[name], offer)
 
 
-async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWatch, offer: Offer) -> None:
-    """Read the counts of all of a table's rows that have time-outs. A host that does not answer ends this."""
-    present, row_count = await switch.look(partial(_timed_rows, table))
-    watch.keep_only(present)
-    remaining, pace = iter(present.items()), Pace()
-    weight = max(1, len(table.signature.keys) // _KEYS_OF_A_USUAL_ROW)
-    at_once = _ROWS_IN_A_READ // weight
-    while rows := [watch.row(key, value) for key, value in itertools.islice(remaining, at_once)]:
+async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWatch, offer: Offer) -> bool:
+    """Read the counts of each cohort's next rows, and say whether more wait. A silent host ends this."""
+
+    async def look(pick: Callable[..., Found], **keys: int) -> Found:
+        return await switch.look(lambda view: pick(_of_table(table, view), now_s=time.monotonic(), **keys))
+
+    await look(watch.find_rows)
+    weight, is_behind = max(1, len(table.signature.keys) // _KEYS_OF_A_USUAL_ROW), watch.has_rows_to_sort
+    for number in watch.due_cohorts(time.monotonic()):
+        rows = await look(watch.next_rows, cohort_number=number, most=_ROWS_IN_A_READ // weight)
+        is_behind |= watch.is_sweeping(number)
         asked_s = time.monotonic()
         packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
         for idle, size_bytes in _in_notifications(note_counts(rows, packets, asked_s, time.monotonic())):
@@ -70,8 +73,7 @@ async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWa
             offer([response] if response.idle_timeout_notification.table_entry else [])
             await asyncio.sleep(size_bytes / _NOTIFIED_BYTES_PER_S)
         await asyncio.sleep(weight * len(rows) / MOST_ROWS_READ_PER_S)
-        await pace.step()
-    await asyncio.sleep(row_count * _SCAN_PAUSE_S)
+    return is_behind
 
 
 def _in_notifications(idle: Sequence[WatchedRow]) -> Iterator[tuple[list[WatchedRow], int]]:
@@ -85,11 +87,10 @@ def _in_notifications(idle: Sequence[WatchedRow]) -> Iterator[tuple[list[Watched
             part, size_bytes = [], 0
 
 
-def _timed_rows(table: Table, view: View) -> tuple[Mapping[bytes, TimedRow], int]:
-    """Return a table's items that have time-outs, and how many had to be looked at."""
+def _of_table(table: Table, view: View) -> View:
     if table.name not in view.schema.tables or view.schema.tables[table.name].keys != table.signature.keys:
         raise UnavailableError("The program has just been replaced.")
-    return view.rows_that_time_out(table.name), view.count(Space(Kind.ROW, table.name))
+    return view
 
 
 async def _count_hits(switch: Switch, table: Table, cells: tuple[int, ...]) -> Counter[int]:

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 
 from tasuki import p4
 from tasuki.emulator import engine
+from tasuki.entries import banks
 from tasuki.errors import InputError
 from tasuki.fabric import StageUse, SwitchModel, layout_faults, needs_of, overuse, stage_use
 from tasuki.forwarding import Pipeline
@@ -46,8 +47,8 @@ def segment_image(program: bytes) -> engine.SegmentImage:
 
 
 def bank_image(program: bytes, bank: bytes) -> engine.BankImage:
-    return _compiler(program).bank_image(p4.load_entries(bank, _program(program)))
+    return _compiler(program).bank_image(banks.load_bank(bank, _program(program)))
 
 
 def fit_together(program: bytes, bank: bytes, other: bytes) -> bool:
-    return p4.fit_together(_program(program), bank, other)
+    return banks.fit_together(_program(program), bank, other)

@@ -14,6 +14,7 @@ from tasuki import p4
 from tasuki.emulator.device.state import Device
 from tasuki.emulator.device.tables import Tables
 from tasuki.emulator.engine import Cells
+from tasuki.entries.banks import load_bank
 from tasuki.errors import InputError, NotFoundError
 from tasuki.forwarding.pages import Span
 from tasuki.wire.p4runtime import externs
@@ -154,7 +155,7 @@ def _programs(tables: Tables) -> dict[str, p4.Program]:
 
 
 def _entries(programs: Mapping[str, p4.Program], banks: Mapping[str, bytes | None]) -> dict[str, p4.Entries]:
-    return {segment: p4.load_entries(bank, programs[segment]) for segment, bank in banks.items()}
+    return {segment: load_bank(bank or b"{}", programs[segment]) for segment, bank in banks.items()}
 
 
 def _table_entries(

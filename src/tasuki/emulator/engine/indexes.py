@@ -91,6 +91,20 @@ class Index(NamedTuple):
     words: "array[int]"
 
 
+class Group(NamedTuple):
+    """The rows that have one mask."""
+
+    first_row: int
+    seed: int
+    mask: int
+    hash_table: Sequence[int]
+
+
+def are_few_groups(groups: int, rows: int) -> bool:
+    """Say whether a probe for each group costs less than bit vectors would."""
+    return groups <= _FEW_GROUPS + rows // _ROWS_FILTERED_PER_PROBE
+
+
 def build_index(rows: Sequence[Row], key: KeyLayout) -> Index:
     if not key.ranges:
         if len(rows) <= _MOST_ROWS_SCANNED and (key.words or not rows):
@@ -98,7 +112,7 @@ def build_index(rows: Sequence[Row], key: KeyLayout) -> Index:
         groups: dict[int, list[int]] = {}
         for number, row in enumerate(rows):
             groups.setdefault(row.first, []).append(number)
-        if len(groups) <= _FEW_GROUPS + len(rows) // _ROWS_FILTERED_PER_PROBE:
+        if are_few_groups(len(groups), len(rows)):
             return _hash_groups(rows, groups, key)
     return _filters(rows, key)
 
@@ -126,16 +140,22 @@ def _scan(rows: Sequence[Row], key: KeyLayout) -> Index:
 
 
 def _hash_groups(rows: Sequence[Row], groups: dict[int, list[int]], key: KeyLayout) -> Index:
-    """Writes each group's first row, seed, place, size and mask, and then all their hash tables."""
-    heads, buckets = array("Q"), array("Q")
-    heads_words = len(groups) * (_GROUP_HEAD_WORDS + key.words)
+    hashed = []
     for mask, numbers in groups.items():
         # A tenant who cannot know the seed cannot choose keys that collide.
         seed = random.getrandbits(WORD_BITS)
-        table = _hash_table(rows, numbers, seed, key)
-        heads.extend((numbers[0], seed, heads_words + len(buckets), len(table) - 1))
-        heads.extend(_words_of(mask, key.words))
-        buckets.extend(table)
+        hashed.append(Group(numbers[0], seed, mask, _hash_table(rows, numbers, seed, key)))
+    return index_of_groups(hashed, key)
+
+
+def index_of_groups(groups: Sequence[Group], key: KeyLayout) -> Index:
+    """Writes each group's first row, seed, place, size and mask, and then all their hash tables."""
+    heads, buckets = array("Q"), array("Q")
+    heads_words = len(groups) * (_GROUP_HEAD_WORDS + key.words)
+    for group in groups:
+        heads.extend((group.first_row, group.seed, heads_words + len(buckets), len(group.hash_table) - 1))
+        heads.extend(_words_of(group.mask, key.words))
+        buckets.extend(group.hash_table)
     return Index(Kind.GROUPS, len(groups), heads + buckets)
 
 

@@ -19,7 +19,8 @@ from typing import Protocol
 from tasuki.emulator.engine._native import Machine, Rows
 from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES
-from tasuki.emulator.engine.tables import RowFormat
+from tasuki.emulator.engine.packing import CHANGE_HEAD_WORDS, Packer
+from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.entries import Change, Kind, items
 from tasuki.errors import InputError
 from tasuki.forwarding.feeds import Record
@@ -29,14 +30,14 @@ Exclusive = Callable[[], AbstractContextManager[object]]
 """Keeps packets out for as long as it is entered."""
 
 _CHANGES_IN_A_STEP = 500
+_CHANGES_PACKED_AT_ONCE = 2000
 _LISTS_IN_A_STEP_BYTES = 1 << 20
 _ROWS_COLLECTED_IN_A_STEP = 10_000
 _ROOM_FOR_CALLS_WORDS = 1 << 30, 1 << 27, 1 << 24
 """Addresses, and not memory. The leader lets a tenant fill far less. The others are for a strict kernel."""
 _MAP_NORESERVE = 0x4000
-# As in native/rows.c: a change is its kind, its row's rank and order, and then the row as a bank has it.
+# The kinds of change, as in native/rows.c.
 _DELETE, _PUT, _SET_DEFAULT = range(3)
-_HEAD_WORDS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,6 +87,7 @@ class Replica:
         self._call_lists = _CallLists(bank) if takes_writes and has_selectors else None
         self.words = self._call_lists.words if self._call_lists else bank.words
         self._written: dict[str, Rows] = {}
+        self._packers: dict[str, Packer] = {}
         self._written_bucket_cells: dict[str, dict[int, int]] = {}
         self._runners: weakref.WeakSet[_Runner] = weakref.WeakSet()
         self._collected_floor = 0
@@ -121,19 +123,46 @@ class Replica:
             if space.name not in self._written:
                 self._begin_table(space.name)
             form, changes = self._formats[space.name][1], items.decode_changes(encoded)
-            pack = self._pack_row if space.kind is Kind.ROW else self._pack_default
-            size_bytes = (_HEAD_WORDS + 2 * form.key.words + form.shape.data_words) * WORD_BYTES
-            words = bytearray()
-            for count, change in enumerate(changes, 1):
-                if (packed := pack(form, change)) is not None:
-                    words += packed.to_bytes(size_bytes, "little")
-                is_step_over = self._step.is_full_after(change.value) or self._has_made_a_long_list()
-                if is_step_over or count == len(changes):
-                    with self._exclusive():
-                        self._written[space.name].apply(record.revision, bytes(words))
-                    words.clear()
-                if is_step_over:
-                    yield
+            for start in range(0, len(changes), _CHANGES_PACKED_AT_ONCE):
+                some = changes[start : start + _CHANGES_PACKED_AT_ONCE]
+                if space.kind is Kind.ROW and (words := self._pack_usual_rows(form, some)):
+                    self._write(form, record.revision, words)
+                    if self._step.is_full_after(None, count=len(some)):
+                        yield
+                else:
+                    yield from self._apply_one_by_one(form, space.kind, record.revision, some)
+
+    def _apply_one_by_one(
+        self, form: RowFormat, kind: Kind, revision: int, changes: Sequence[Change]
+    ) -> Iterator[None]:
+        pack = self._pack_row if kind is Kind.ROW else self._pack_default
+        size_bytes, words = self._packers[form.name].change_words * WORD_BYTES, bytearray()
+        for count, change in enumerate(changes, 1):
+            if (packed := pack(form, change)) is not None:
+                words += packed.to_bytes(size_bytes, "little")
+            is_step_over = self._step.is_full_after(change.value) or self._has_made_a_long_list()
+            if is_step_over or count == len(changes):
+                self._write(form, revision, words)
+                words.clear()
+            if is_step_over:
+                yield
+
+    def _write(self, form: RowFormat, revision: int, words: bytearray) -> None:
+        with self._exclusive():
+            self._written[form.name].apply(revision, bytes(words))
+
+    def _pack_usual_rows(self, form: RowFormat, changes: Sequence[Change]) -> bytearray | None:
+        """Return what `_pack_row` gives for each change, or None if one of them needs that."""
+        packer, values = self._packers[form.name], [change.value for change in changes]
+        if form.name in self._written_bucket_cells:
+            return None
+        if (packed := packer.changes([change.key for change in changes], values)) is None:
+            return None
+        slots = memoryview(packed.words).cast("Q")[packer.data_word :: packer.change_words]
+        for place, cell in enumerate(packed.ids):
+            if values[place]:
+                slots[place] = self.counters[form.name].take(cell)
+        return packed.words
 
     def _has_made_a_long_list(self) -> bool:
         """Say whether the lists made since the last yes come to a step's work. Padding can outweigh a row."""
@@ -161,7 +190,7 @@ class Replica:
         with self._exclusive():
             for runner in self._runners:
                 runner.machine.use_rows(number, rows)
-        self._written[name] = rows
+        self._written[name], self._packers[name] = rows, Packer(form)
         if name in self.bank.bucket_cells:
             self._written_bucket_cells[name] = dict(self.bank.bucket_cells[name])
 
@@ -190,7 +219,7 @@ class Replica:
             if change.value and held and (cell := cell_in(items.calls_in(change.value)[0])) is not None:
                 cells[numbers[-1]] = cell
         if change.value is None or held is None:
-            return _DELETE | head | match << _HEAD_WORDS * WORD_BITS
+            return _DELETE | head | match << CHANGE_HEAD_WORDS * WORD_BITS
         data, hits = held
         if form.has_counter or form.has_row_id:
             pairs = zip(form.key.fields, numbers[::2], numbers[1::2], strict=True)
@@ -201,7 +230,7 @@ class Replica:
             if form.has_row_id and hits:
                 data = form.with_row_id(data, cell)
         head |= _PUT | items.order_in(change.value) << 2 * WORD_BITS
-        return head | (match | data << 2 * key_bits) << _HEAD_WORDS * WORD_BITS
+        return head | (match | data << 2 * key_bits) << CHANGE_HEAD_WORDS * WORD_BITS
 
     def _row_data(self, form: RowFormat, value: bytes) -> tuple[int, bool] | None:
         """Return a row's data and whether it hits, or None if this version cannot hold its calls.
@@ -223,7 +252,7 @@ class Replica:
         data = self._data(form, calls if form.can_hold(calls) else [form.default], hit=False)
         if form.has_counter:
             data = RowCounters.NO_SLOT | data << WORD_BITS
-        return _SET_DEFAULT | data << (_HEAD_WORDS + 2 * form.key.words) * WORD_BITS
+        return _SET_DEFAULT | data << (CHANGE_HEAD_WORDS + 2 * form.key.words) * WORD_BITS
 
     def _data(
         self, form: RowFormat, calls: Sequence[Call | None], *, hit: bool, name: Hashable = None

@@ -20,8 +20,9 @@ from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
+from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.emulator.engine.sandbox import Sandbox, cells_of
-from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
+from tasuki.emulator.engine.tables import lay_out
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch
 from tasuki.forwarding.pages import RegisterCopy, Shape, presets_of
 from tasuki.p4 import (
@@ -33,7 +34,6 @@ from tasuki.p4 import (
     Program,
     Queue,
     is_added,
-    state_id,
 )
 from tasuki.p4.metering.rates import cells_by_row
 
@@ -125,14 +125,10 @@ class Compiler:
         self.image = SegmentImage(compiled, program.arrays, direct, formats)
 
     def bank_image(self, entries: Entries) -> BankImage:
-        cells = {}
-        for name in self.image.direct:
-            rows, changes = rows_of(self._tables[name], entries), self._tables[name].key_changes
-            cells[name] = array("Q", [state_id(row.match, row.priority, changes) for row in rows])
         presets = {name: presets_of(values) for name, values in entries.presets.items()}
         rates = (name for name in self._tables if name.startswith(RATES_PREFIX))
         bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
-        return BankImage(*lay_out(self.image.formats, self._tables, entries), cells, presets, bucket_cells)
+        return BankImage(*lay_out(self.image.formats, self._tables, entries), presets, bucket_cells)
 
 
 class RunningSegment:

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from random import Random
 
-from tasuki.p4.entries import Call, Entries, Entry
+from tasuki.p4.entries import Call, Entries, Entry, IndexedRows
 from tasuki.p4.expressions import Field
 from tasuki.p4.interpreter.packet import GREEN, Packet
 from tasuki.p4.interpreter.parser import parse
@@ -206,7 +206,10 @@ class Interpreter:
 
     def look_up(self, table: Table, key: tuple[int, ...]) -> Entry | None:
         """The entry that a key hits."""
-        for entry in table.const_entries or self.entries.of(table.name).rows:
+        rows = table.const_entries or self.entries.of(table.name).rows
+        if isinstance(rows, IndexedRows):
+            return rows.find(key)
+        for entry in rows:
             if all(match.matches(value) for match, value in zip(entry.match, key, strict=True)):
                 return entry
         return None

@@ -10,6 +10,7 @@ import msgspec
 
 from tasuki.p4.entries import Entry, TableEntries
 from tasuki.p4.faults import Document, decode
+from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.p4.program import EGRESS_SESSIONS, INGRESS_SESSIONS, MULTICAST_GROUPS, Table
 from tasuki.p4.replication import groups
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup
@@ -36,7 +37,7 @@ def unused_tables(wanted: Container[str]) -> dict[str, TableSignature]:
 def unused_rows(document: Document | None, tables: Iterable[str]) -> dict[str, TableEntries]:
     """Return the rows that an entries file has for some of those tables."""
     rows: dict[str, list[Entry]] = {name: [] for name in tables}
-    file = decode(document, _File) if rows and document is not None else _File()
+    file = decode(document, _File, MAX_DEPLOYMENT_BYTES) if rows and document is not None else _File()
     entities: list[MulticastGroup | CloneSession] = [
         *file.multicast_group_entries,
         *file.clone_session_entries,

@@ -4,12 +4,14 @@ from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
+from fastapi.responses import StreamingResponse
 
 from tasuki import api
 from tasuki.control import views
+from tasuki.control.file_rows import list_chunks
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
-from tasuki.errors import NotFoundError
-from tasuki.rollout import Deployment, Situation, intent, tenancy, version_key
+from tasuki.entries.large_files import as_sent, may_have_chunks
+from tasuki.rollout import Deployment, Situation, intent, tenancy
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 
@@ -82,12 +84,21 @@ async def get_version(
     ] = False,
 ) -> Response:
     """A version's document, exactly as it was submitted."""
-    deployment = context.find(name)
-    version = context.state.versions.get(version_key(deployment.id, number))
-    if version is None:
-        raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
+    version = context.find_version(name, number)
     document = version.file if file else version.document if with_kept_settings else version.submitted
-    return Response(await context.leader.blobs.get(document), media_type="application/json")
+    stored = await context.leader.blobs.get(document)
+    if not may_have_chunks(stored):
+        return Response(stored, media_type="application/json")
+    return StreamingResponse(as_sent(stored), media_type="application/json")
+
+
+@router.get("/{name}/versions/{number}/chunks")
+async def get_chunks(name: str, number: int, context: Context) -> api.RowChunks:
+    """The chunks in which a version's file has its rows, if those are many. An edit need not send them."""
+    version = context.find_version(name, number)
+    listing = partial(list_chunks, await context.leader.blobs.get(version.file))
+    found = await context.leader.workers.run(listing, context.tenant)
+    return found if version.file == version.submitted else found.model_copy(update={"digest": ""})
 
 
 @router.get("/{name}/routes")

@@ -1,8 +1,11 @@
 """Writing and reading a deployment's entries."""
 
+import asyncio
 import itertools
 import re
-from collections.abc import AsyncIterator, Iterator
+from collections import Counter, deque
+from collections.abc import AsyncIterator
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -17,22 +20,23 @@ from tasuki.control.http.routes.submissions import IdempotencyKey
 from tasuki.control.pacing import Pace
 from tasuki.entries import (
     Code,
-    DefaultAction,
-    Entity,
     Kind,
     Schema,
     Space,
-    TableEntry,
     View,
-    dump_row,
     name_update,
 )
+from tasuki.entries.contents import Columns
+from tasuki.entries.documents import dump_rows
 from tasuki.errors import InputError, NotFoundError
 from tasuki.p4.faults import unknown
+from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE
 
 router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=SubmissionRoute)
 
-_CHUNK_BYTES = 64 << 10
+_MOST_BYTES_LISTED_INLINE = 8 << 10
+_PAGES_AT_ONCE = 2
+_Listing = tuple[Schema, list[Columns]]
 _REASONS = {
     Code.ALREADY_EXISTS: "entry_exists",
     Code.NOT_FOUND: "entry_missing",
@@ -90,9 +94,12 @@ async def list_entries(
     table: Annotated[str | None, Query(description="Only this table's.")] = None,
     limit: Annotated[int | None, Query(ge=0, le=1 << 31, description="Only the first so many.")] = None,
 ) -> Response:
-    """The latest version's entries with every write that has been answered, but not its const entries."""
+    """The latest version's entries with every write that has been answered, but not its const entries.
 
-    def pick(view: View) -> tuple[Schema, Iterator[Entity]]:
+    Each row has a line of its own, so a reader can take them as they come.
+    """
+
+    def pick(view: View) -> _Listing:
         tables = view.schema.tables
         if table is not None and table not in tables:
             raise NotFoundError(f"In {name} {unknown('table', table, tables)}")
@@ -102,10 +109,15 @@ async def list_entries(
             spaces.append(Space(Kind.DEFAULT, each))
             if not tables[each].has_const_entries:
                 spaces.append(Space(Kind.ROW, each))
-        return view.schema, itertools.islice(itertools.chain(*map(view.all_in, spaces)), limit)
+        listed, left = [], limit
+        for space in spaces:
+            listed.append(view.columns(space, left))
+            left = None if left is None else left - len(listed[-1].keys)
+        view.listed //= ROWS_OF_A_RUN_FOR_AN_UPDATE  # Workers decode them.
+        return view.schema, listed
 
     reading = await context.leader.entries.read(context.full_name(name), pick)
-    return StreamingResponse(_as_json(reading), media_type="application/json")
+    return StreamingResponse(_as_json(reading, context), media_type="application/json")
 
 
 @router.get("/{name}/tables")
@@ -128,17 +140,33 @@ async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
     return (await context.leader.entries.read(context.full_name(name), pick)).found
 
 
-async def _as_json(reading: Reading[tuple[Schema, Iterator[Entity]]]) -> AsyncIterator[bytes]:
-    """Write a few rows at a time, so that a million neither stall the leader nor fill its memory."""
-    schema, entities = reading.found
-    yield b'{"version":%d,"revision":%d,"table_entries":[' % (reading.version, reading.revision)
-    chunk, separator, pace = bytearray(), b"", Pace()
-    for entity in entities:
-        if isinstance(entity, TableEntry | DefaultAction):
-            chunk += separator + msgspec.json.encode(dump_row(entity, schema))
-            separator = b","
-        if len(chunk) >= _CHUNK_BYTES:
-            yield bytes(chunk)
-            chunk.clear()
-        await pace.step()
-    yield bytes(chunk + b"]}")
+async def _as_json(reading: Reading[_Listing], context: RequestContext) -> AsyncIterator[bytes]:
+    """Have workers write a page at a time, so that a million rows neither stall the leader nor fill it."""
+    (schema, listed), pace, counts = reading.found, Pace(), Counter[str]()
+
+    async def write_page(page: Columns) -> bytes:
+        if page.size_bytes > _MOST_BYTES_LISTED_INLINE:
+            return await context.leader.workers.run(partial(dump_rows, page, schema.encoded), context.tenant)
+        return dump_rows(page, schema.encoded)
+
+    for each in listed:
+        counts[each.space.name] += len(each.keys)
+    head = {"version": reading.version, "revision": reading.revision, "counts": +counts}
+    yield msgspec.json.encode(head)[:-1] + b',"table_entries":['
+    pages = (
+        asyncio.create_task(write_page(page))
+        for each in listed
+        for page in each.pages(schema.tables[each.space.name])
+    )
+    writing, separator = deque(itertools.islice(pages, _PAGES_AT_ONCE)), b"\n"
+    try:
+        while writing:
+            text = await writing.popleft()
+            writing.extend(itertools.islice(pages, 1))
+            yield separator + text
+            separator = b",\n"
+            await pace.step()
+    finally:
+        for task in writing:
+            task.cancel()
+    yield b"\n]}"

@@ -7,7 +7,7 @@ from fastapi import APIRouter, Request
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES, Context, OperatorRoute, RequestContext
+from tasuki.control.http.access import LARGEST_SUBMISSION_BYTES, Context, OperatorRoute, RequestContext
 from tasuki.control.http.openapi import FABRIC_BODY
 from tasuki.errors import InputError
 from tasuki.fabric import load_fabric
@@ -17,7 +17,7 @@ from tasuki.rollout.hardware.records import Home, unpack
 
 
 class _FabricRoute(OperatorRoute):
-    largest_body_bytes = LARGEST_DEPLOYMENT_BYTES
+    largest_body_bytes = LARGEST_SUBMISSION_BYTES
 
 
 router = APIRouter(prefix="/v1", tags=["fabric"], route_class=_FabricRoute)

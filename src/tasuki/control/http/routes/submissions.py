@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import pathlib
 import secrets
 import time
 from collections import Counter
@@ -15,7 +16,13 @@ from fastapi import APIRouter, Header, Path, Query, Request, Response
 
 from tasuki import api, frames
 from tasuki.control import inspection, views
-from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
+from tasuki.control.http.access import (
+    Context,
+    DeploymentRoute,
+    RequestContext,
+    SubmissionRoute,
+    sent_deployment,
+)
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.leader import Document
 from tasuki.control.request import check_deliveries
@@ -24,7 +31,7 @@ from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
 
-router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
+router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
 plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=SubmissionRoute)
 
 LONGEST_KEY = 255
@@ -39,6 +46,10 @@ IdempotencyKey = Annotated[
 BaseVersion = Annotated[
     int | None, Query(ge=0, description="Answer 412 unless this is the latest version. 0 means none.")
 ]
+RowsOf = Annotated[
+    int | None, Query(ge=1, description="The version whose chunks are named among the `table_entries`.")
+]
+Body = bytes | pathlib.Path
 
 
 @router.put(
@@ -54,11 +65,12 @@ async def put_deployment(
     idempotency_key: IdempotencyKey = None,
     base_version: BaseVersion = None,
     message: Annotated[str, Query(max_length=LONGEST_MESSAGE, description="Why, for the history.")] = "",
+    rows_of: RowsOf = None,
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
-    body = await request.body()
+    body = await sent_deployment(request)
     acknowledgement = await submit_version(
-        context, name, body, idempotency_key, base_version, message=message
+        context, name, body, idempotency_key, base_version, message=message, rows_of=rows_of
     )
     response.status_code = 201 if acknowledgement.version == 1 else 200
     return acknowledgement
@@ -108,10 +120,11 @@ async def plan_deployment(
     replay_s: Annotated[
         float, Query(gt=0, le=api.LONGEST_SAMPLING_S, description="Or it ends after so many seconds.")
     ] = api.USUAL_SAMPLING_S,
+    rows_of: RowsOf = None,
 ) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
     sampling = inspection.Sampling(replay_packets, replay_s) if replay else None
-    return await _plan(context, name, await request.body(), [], sampling)
+    return await _plan(context, name, await sent_deployment(request), [], sampling, rows_of)
 
 
 class _Several(msgspec.Struct, forbid_unknown_fields=True):
@@ -147,13 +160,14 @@ async def plan_deployments(request: Request, context: Context) -> list[api.Plan]
 async def _plan(
     context: RequestContext,
     name: str,
-    body: bytes,
+    body: Body,
     earlier: list[Proposal],
     sampling: inspection.Sampling | None = None,
+    rows_of: int | None = None,
 ) -> api.Plan:
     """Plan a version as if the `earlier` ones were live, and add it to those if it fits."""
     leader, situation, tenant = context.leader, context.situation, context.tenant
-    wanted, document = await _read(context, name, body, is_sent=True)
+    wanted, document = await _read(context, name, body, is_sent=True, rows_of=rows_of)
     wanted, known = replace(wanted, after=tuple(earlier)), context.state.named(wanted.name)
     if sampling and known and known.serving is not None and tenant in (None, known.tenant):
         replaying = partial(inspection.replay, leader, known, sampling, tenant)
@@ -203,7 +217,7 @@ async def _dry_run_beside(
 @router.post("/{name}/plan/explanation", openapi_extra=DEPLOYMENT_BODY)
 async def explain_document(name: Name, request: Request, context: Context) -> api.Explanation:
     """How this would be cut, if it were submitted now. Its tests are not run, and nothing changes."""
-    wanted, document = await _read(context, name, await request.body(), is_sent=True)
+    wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
     proposal = await _unless_refused(context, wanted, replace(document, trial=None))
     known = context.state.named(wanted.name)
     number = known.version + 1 if known else 1
@@ -222,7 +236,7 @@ async def trace_document(
 ) -> Response:
     """One packet's way through this, with the entries and registers it would start from. Nothing changes."""
     packet = api.TraceRequest(port=port, frame=frames.from_hex(frame).hex())
-    wanted, document = await _read(context, name, await request.body(), is_sent=True)
+    wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
     known = own_deployment(context.leader, wanted)
 
     async def stop_before_splitting(with_entries: Document) -> Document:
@@ -248,19 +262,23 @@ async def _unless_refused(context: RequestContext, wanted: Submission, document:
 
 
 async def _read(
-    context: RequestContext, name: str, body: bytes, *, is_sent: bool
+    context: RequestContext, name: str, body: Body, *, is_sent: bool, rows_of: int | None = None
 ) -> tuple[Submission, Document]:
     """Parse a document, and check the addresses in it. All other checks are the reconciler's.
 
     One that `is_sent` comes from the caller, and must pass its tests. Any other was made from a stored
     version: an undo or a controller's write is never held up by a test that later writes have outdated.
     """
-    read = context.leader.read_sent if is_sent else context.leader.read
+    leader = context.leader
+    earlier = await leader.blobs.get(context.find_version(name, rows_of).file) if rows_of else None
     name, caller = context.full_name(name), context.caller
     policy = context.situation.policy
     try:
         async with asyncio.timeout(policy.answer_within_s):
-            document = await read(name, body, caller.tenant)
+            if is_sent or isinstance(body, pathlib.Path):
+                document = await leader.read_sent(name, body, caller.tenant, earlier)
+            else:
+                document = await leader.read(name, body, caller.tenant)
     except TimeoutError:
         raise reconciler.too_late(policy) from None
     service = document.request.service
@@ -286,7 +304,7 @@ def _own_key(context: RequestContext, key: str | None) -> str | None:
 async def submit_version(
     context: RequestContext,
     name: str,
-    body: bytes,
+    body: Body,
     key: str | None,
     base_version: int | None,
     *,
@@ -297,13 +315,15 @@ async def submit_version(
     pauses: bool = False,
     clears_arrays: bool = False,
     has_a_file: bool = True,
+    rows_of: int | None = None,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 
     If the body was made from a deployment's own, `of` is that deployment's id, and `sent` may be the digest
     of what the caller sent instead.
     """
-    (wanted, document), caller = await _read(context, name, body, is_sent=of is None), context.caller
+    wanted, document = await _read(context, name, body, is_sent=of is None, rows_of=rows_of)
+    caller = context.caller
     wanted = replace(
         wanted,
         idempotency_key=_own_key(context, key),

@@ -27,7 +27,7 @@ from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signe
 from tasuki.emulator.engine.direct import RowCounters
 from tasuki.emulator.engine.indexes import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.emulator.engine.tables import Argument, RowFormat, Shape, arguments_of
+from tasuki.emulator.engine.row_format import Argument, RowFormat, Shape, arguments_of
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.p4.limits import MAX_EXPRESSION_DEPTH
 from tasuki.p4.work import dearest_by

@@ -1,0 +1,161 @@
+"""How a deployment with many rows is stored: its `table_entries` as compressed chunks of their own text.
+
+Rows choose by their text where a chunk ends, so a change to one row changes one chunk. A later version may be
+sent with a chunk's name in place of its rows. No byte is lost, and `as_sent` gives the document back.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import cache
+
+import msgspec
+import numpy
+import zstandard
+
+from tasuki import p4
+from tasuki.digests import chunk_name
+from tasuki.entries import _reading
+from tasuki.entries.runs import tables_named_in
+from tasuki.errors import InputError
+from tasuki.p4.faults import shown
+from tasuki.p4.limits import LARGE_ROWS_BYTES
+
+_LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES = 256 << 10, 512 << 10
+_HEAD_CHARACTERS = 256
+_MOST_TABLES_NOTED = 1024
+_decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+
+
+class TextChunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """So many rows, whose text begins with `head`. `tables` has most of the names that they give tables."""
+
+    name: str
+    count: int
+    size_bytes: int
+    head: str
+    tables: tuple[str, ...]
+    rated_tables: tuple[str, ...]
+    compressed: bytes
+
+    @classmethod
+    def of(cls, text: bytes, count: int) -> "TextChunk":
+        try:
+            head = text.decode()[:_HEAD_CHARACTERS]
+        except UnicodeDecodeError as error:
+            raise InputError(f"entries: the rows are not UTF-8: {error.reason}.") from None
+        tables = sorted(tables_named_in(text))[:_MOST_TABLES_NOTED]
+        may_have_rates = b"meter_config" in text or b"\\" in text
+        rated = p4.read_settings(b'{"table_entries":[%b]}' % text).rated_tables if may_have_rates else ()
+        compressed = zstandard.compress(text, level=1)
+        return cls(chunk_name(text), count, len(text), head, tuple(tables), tuple(sorted(rated)), compressed)
+
+    def text(self) -> bytes:
+        return zstandard.decompress(self.compressed)
+
+
+class ChunkedRows(msgspec.Struct, frozen=True):
+    """What stands for `table_entries`. `gaps` are the texts before each chunk, and that after the last."""
+
+    rated_tables: list[str]
+    gaps: list[str]
+    chunks: list[TextChunk]
+
+    def pieces(self, show: Callable[[TextChunk], bytes]) -> Iterator[bytes]:
+        for gap, chunk in zip(self.gaps, self.chunks, strict=False):
+            yield gap.encode() + show(chunk)
+        yield self.gaps[-1].encode()
+
+
+class _Entries(msgspec.Struct):
+    table_entries: msgspec.Raw = msgspec.Raw()
+
+
+class _Deployment(msgspec.Struct):
+    entries: _Entries = msgspec.field(default_factory=_Entries)
+
+
+def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: bytes | None = None) -> bytes:
+    """Return a deployment's document with its rows in chunks, if it has many. `make_plain` gets all the rest.
+
+    The rows may name the chunks of an `earlier` stored document. They are checked only once they are loaded.
+    """
+    before, rows, after = _around_rows(body)
+    if bytes(rows[:1]) == b"{":
+        raise InputError("entries: Expected `array`, got `object` - at `$.table_entries`")
+    if bytes(rows[:1]) != b"[" or (len(rows) < LARGE_ROWS_BYTES and earlier is None):
+        return make_plain(body)
+    cuts = _reading.cut_json(rows, _LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES)
+    p4.require_within_limits(rows=sum(count for _, _, count in cuts))
+    chunked = _chunked(rows, cuts, cache(lambda: {each.name: each for each in chunks_in(earlier or b"{}")}))
+    size_bytes = len(before) + sum(chunk.size_bytes for chunk in chunked.chunks) + len(after)
+    p4.require_within_limits(size_bytes=size_bytes, rows=sum(chunk.count for chunk in chunked.chunks))
+    before, _, after = _around_rows(make_plain(b"".join((before, b"[]", after))))
+    return b"".join((before, msgspec.json.encode(chunked) if cuts else rows, after))
+
+
+def as_sent(stored: bytes, show: Callable[[TextChunk], bytes] = TextChunk.text) -> Iterator[bytes]:
+    """Yield the pieces of a stored document as it was before `to_store`."""
+    before, rows, after = _around_rows(stored)
+    if bytes(rows[:1]) == b"{":
+        yield bytes(before)
+        yield from msgspec.json.decode(rows, type=ChunkedRows).pieces(show)
+        yield bytes(after)
+    else:
+        yield stored
+
+
+def may_have_chunks(stored: bytes) -> bool:
+    return b'{"rated_tables":' in stored
+
+
+def chunks_in(stored: bytes) -> list[TextChunk]:
+    rows = _around_rows(stored)[1]
+    return msgspec.json.decode(rows, type=ChunkedRows).chunks if bytes(rows[:1]) == b"{" else []
+
+
+def take_chunks_out(entries: msgspec.Raw | bytes) -> tuple[bytes, tuple[TextChunk, ...]]:
+    """Return stored `entries` with only so much of any chunks as `p4.read_settings` needs, and the chunks."""
+    keys = _decode_keys(entries) if bytes(memoryview(entries)[:1]) == b"{" else {}
+    if bytes(memoryview(keys.get("table_entries", b""))[:1]) != b"{":
+        return bytes(entries), ()
+    rows = msgspec.json.decode(keys["table_entries"], type=ChunkedRows)
+    outline = {**keys, "table_entries": {"rated_tables": rows.rated_tables}}
+    return msgspec.json.encode(outline), tuple(rows.chunks)
+
+
+def _around_rows(body: bytes) -> tuple[memoryview, memoryview, memoryview]:
+    """Cut a document before and after its `table_entries`. Whoever reads an unsound one reports its fault."""
+    whole = memoryview(body)
+    try:
+        rows = memoryview(msgspec.json.decode(body, type=_Deployment).entries.table_entries)
+    except (ValueError, RecursionError):
+        rows = whole[:0]
+    start = _address_of(rows) - _address_of(whole) if rows else 0
+    return whole[:start], rows, whole[start + len(rows) :]
+
+
+def _address_of(view: memoryview) -> int:
+    """A `Raw` is a view of the decoded text, and does not otherwise tell its place there."""
+    return numpy.frombuffer(view, numpy.uint8).ctypes.data
+
+
+def _chunked(
+    rows: memoryview, cuts: Iterable[tuple[int, int, int]], known: Callable[[], Mapping[str, TextChunk]]
+) -> ChunkedRows:
+    gaps, chunks, done = [], list[TextChunk](), 0
+    for start, end, count in cuts:
+        gap, text, done = bytes(rows[done:start]), bytes(rows[start:end]), end
+        if text.startswith(b'"'):
+            if (name := text[1:-1].decode(errors="replace")) not in known():
+                raise InputError(
+                    f"entries: {shown(name)} is no row, and no chunk of the version in `rows_of`."
+                )
+            chunks.append(known()[name])
+        elif chunks and len(text) < _LEAST_CHUNK_BYTES and chunks[-1].size_bytes < 2 * _USUAL_CHUNK_BYTES:
+            # Otherwise a file that grows by a row at a time would get a chunk for each.
+            chunks[-1] = TextChunk.of(chunks[-1].text() + gap + text, chunks[-1].count + count)
+            continue
+        else:
+            chunks.append(TextChunk.of(text, count))
+        gaps.append(gap.decode())
+    rated_tables = sorted({name for chunk in chunks for name in chunk.rated_tables})
+    return ChunkedRows(rated_tables, [*gaps, bytes(rows[done:]).decode()], chunks)
