@@ -28,6 +28,7 @@ One that is *superseded in part* says at its top by what.
 - [Committing edits, cut by cut](decisions/committing-edits.md)
 - [Packing stages, and proving optima](decisions/packing-stages.md)
 - [Starting an edit from the last split](decisions/edits-from-the-last-split.md)
+- [Compiling an edit](decisions/compiling-an-edit.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)
 - [Families of programs](decisions/families-of-programs.md)
 - [Copies and passes](decisions/copies-and-passes.md)

@@ -44,7 +44,7 @@ _FEWEST_READY = 4
 _REHEARSERS = 4
 """So many rehearsals can be under way, and leave a worker for each placement."""
 _MEMO_BYTES = {"prompt split": 512 << 20, "split": 256 << 20}
-"""What a splitter's memos may take. A program of 400 tables with its rows takes about 30 MB."""
+"""What a splitter's memos may take. A program of 400 tables with its rows takes about 20 MB."""
 _MOST_OWNERS_NOTED = 1024
 _LARGE_FABRIC_SWITCHES = 200
 _TAKING_OVER_S = 1.5

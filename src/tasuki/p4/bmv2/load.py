@@ -41,7 +41,7 @@ from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_re
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.statements import Calculation, Learn, Literal
 
-MEMORY_FOR_A_BYTE_OF_CODE = 8
+MEMORY_FOR_A_BYTE_OF_CODE = 4
 """About what a program takes once it is loaded, for each byte of its JSON."""
 
 _Read = tuple[Program, FieldLists, list[LearnList]]
