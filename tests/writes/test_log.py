@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from tasuki.control.pacing import in_steps
-from tasuki.entries import TableEntry, Update, Verb
+from tasuki.entries import Change, Kind, Space, TableEntry, Update, Verb
 from tasuki.errors import QuotaError
 from tasuki.p4 import Call, Masked
-from tasuki.writes import Rates, Repeatable, Write, rates
+from tasuki.writes import Rates, Repeatable, Write, log, rates
 from tests.simulator.world import Weather
 from tests.simulator.writes import SCHEMA, TABLES, WritingWorld
 
@@ -71,3 +71,15 @@ def test_a_receipt_takes_little_room_for_the_updates_that_were_rejected():
     assert len(first) == 19_999
     assert sum(map(len, writes.begin_save().values())) < 20_000
     assert decide() == first
+
+
+def test_a_load_is_not_compacted_until_its_rows_are_written_again():
+    def record(revision: int, is_new: bool) -> log.Record:
+        changes = [Change(b"key %d" % number, b"value", is_new or number != 7) for number in range(5000)]
+        return log.record_of(revision, {Space(Kind.ROW, "routes"): changes})
+
+    loaded = log.Log()
+    loaded.append(record(1, is_new=True))
+    assert not loaded.is_worth_compacting(1)
+    loaded.append(record(2, is_new=False))
+    assert loaded.is_worth_compacting(2)

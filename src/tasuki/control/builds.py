@@ -12,7 +12,7 @@ from tasuki.control.inheritance import inherit_arrays, registers_as_cut
 from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
-from tasuki.entries.banks import fit_together, load_bank
+from tasuki.entries.banks import fit_together, without_packed_rows
 from tasuki.entries.groups import check_groups
 from tasuki.entries.keeping import with_earlier_buckets
 from tasuki.errors import UnsupportedError
@@ -27,6 +27,7 @@ from tasuki.p4 import (
     Settings,
     drops_later_clones,
     find_omissions,
+    load_entries,
     load_externs,
     load_profiles,
     load_segment,
@@ -175,6 +176,8 @@ def load_version(
 ) -> tuple[Program, Entries]:
     """Return a new version's program, and the entries that it starts from."""
     program = request.load_program(without=without, is_new=True)
+    if kept:  # The merge has read the rows of any chunks, and `kept` has those that count.
+        request = request.without_chunks()
     entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
     if kept:
         entries = starting_entries(Catalog.decode(kept.catalog), entries)
@@ -275,7 +278,7 @@ class _Targets:
             if (_program_digest(text), digest(bank)) not in self._known_to_load:
                 program, target = trial.loaded = trial.loaded or self.compile(segment, load_segment(text))
                 with without_memo():  # A bank spells its rows otherwise than the file does.
-                    target.load_bank(load_bank(bank, program))
+                    target.load_bank(load_entries(without_packed_rows(bank), program))
 
 
 def _trial_bytes(segment: Segment) -> int:

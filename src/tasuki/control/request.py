@@ -7,7 +7,7 @@ never calls `read_request` itself: a worker does, under its memory limit, and se
 import ipaddress
 import re
 from collections.abc import Container, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -56,15 +56,18 @@ class Request:
     added_params: Mapping[str, Mapping[str, Value]] = field(default_factory=dict)
     key_changes: KeyChanges = field(default_factory=dict)
     tests: bytes | None = None
-    chunks: tuple[TextChunk, ...] = ()
+    chunks: tuple[TextChunk, ...] | None = None
     """The rows of a large file, which `entries` then lacks."""
 
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
         return with_key_changes(program, self.key_changes)
 
+    def without_chunks(self) -> "Request":
+        return replace(self, chunks=()) if self.chunks else self
+
     def load_entries(self, program: p4.Program) -> p4.Entries:
-        if self.chunks:
+        if self.chunks is not None:
             return load_chunked_entries(self.entries, self.chunks, program)
         return p4.load_entries(self.entries, program)
 
@@ -121,7 +124,7 @@ def read_request(name: str, body: bytes) -> Request:
         added_params,
         key_changes,
         None if tests == b"null" else tests,
-        chunks,
+        chunks or None,
     )
 
 

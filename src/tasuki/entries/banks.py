@@ -32,6 +32,11 @@ def load_bank(bank: bytes, program: p4.Program) -> p4.Entries:
     return replace(entries, tables=tables)
 
 
+def without_packed_rows(bank: bytes) -> bytes:
+    """Return as much of a bank as a switch could fail to load. Packed rows are all alike, and checked."""
+    return _parts_of(bank)[0]
+
+
 def fit_together(
     program: p4.Program, bank: bytes, other: bytes, written: Mapping[str, int] | None = None
 ) -> bool:

@@ -6,6 +6,7 @@ walk. A new kind of thing to write needs a `Kind`, a case in `pack` and `unpack`
 """
 
 import enum
+import re
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -125,6 +126,14 @@ _decode_id = msgspec.msgpack.Decoder(int).decode
 _PARTS_WITH_TIMEOUT, _NO_SOURCES = encode(Body((), ()))[:2]
 _COUNT_BYTES = {0xDC: 2, 0xDD: 4}
 """After these heads of a MessagePack array comes its length. Any other head is `_NO_SOURCES` plus that."""
+
+_NOT_NEW, _CHANGE_HEAD = encode(False), encode(Change(b"", None))[:1]
+_AFTER_A_CHANGE_THAT_IS_NOT_NEW = re.compile(re.escape(_NOT_NEW + _CHANGE_HEAD) + rb"[\xc4-\xc6]")
+
+
+def are_surely_all_new(changes: bytes) -> bool:
+    """Say whether each of some encoded changes `is_new`, without decoding them. A few keys get a false no."""
+    return not (changes.endswith(_NOT_NEW) or _AFTER_A_CHANGE_THAT_IS_NOT_NEW.search(changes))
 
 
 # Values

@@ -40,6 +40,8 @@ from tasuki.writes.sharded import ShardedLog
 RETRY_S = 0.25
 FEED_BYTES = 128 << 10
 """About 2,000 rows, which keep a switch from another tenant's feed for some 20 ms."""
+CATCH_UP_FEED_BYTES = 640 << 10
+"""For a generation that no write waits for yet. Each feed costs it a round trip."""
 
 
 @dataclass(slots=True)
@@ -367,7 +369,7 @@ class Feeding:
             if changes:
                 records.append(Record(record.revision, changes))
                 size_bytes += records[-1].size_bytes + RECORD_OVERHEAD_BYTES
-            if size_bytes >= FEED_BYTES:
+            if size_bytes >= (CATCH_UP_FEED_BYTES if audience.joined_at is None else FEED_BYTES):
                 through = record.revision
                 break
         host.has_seen_the_end |= through == end

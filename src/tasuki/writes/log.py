@@ -17,13 +17,14 @@ from operator import attrgetter
 import msgspec
 
 from tasuki.entries import Change, Changes, Code, Kind, Rejection, Space
-from tasuki.entries.items import decode_changes, encode
+from tasuki.entries.items import are_surely_all_new, decode_changes, encode
 from tasuki.forwarding.feeds import Record
 from tasuki.forwarding.packets import REVISIONS
 
 RECORD_OVERHEAD_BYTES = 128
 """About what a record's key and framing take, in the store and in memory."""
 _LEAST_COMPACTED_BYTES = 4 << 10
+_LEAST_LOAD_BYTES = 32 << 10
 _MOST_UNLOGGED_BYTES = 16 << 20
 _MERGED_CHANGES = 2000
 _EXPLAINED_REJECTIONS = 10
@@ -64,6 +65,8 @@ class Log:
     """For each table, the revision of the last record that changes it."""
     unlogged_bytes: int = 0
     """The room on a switch of the groups and the padding that were written since it was last compacted."""
+    _loads: set[int] = field(default_factory=set)
+    """The revisions of the large records that only insert rows, and so are as compact as can be."""
 
     @property
     def is_empty(self) -> bool:
@@ -71,6 +74,8 @@ class Log:
 
     def append(self, record: Record) -> None:
         self.records.append(record)
+        if record.size_bytes >= _LEAST_LOAD_BYTES and all(map(are_surely_all_new, record.changes.values())):
+            self._loads.add(record.revision)
         self.last_changed.update(dict.fromkeys(tables_in(record), record.revision))
 
     def after(self, revision: int) -> Iterator[Record]:
@@ -87,7 +92,7 @@ class Log:
         """Say whether enough is new below `floor`. So compacting costs a fixed share of what writing does."""
         old_bytes = new_bytes = 0
         for record in self.through(floor):
-            if record.revision <= self.floor:
+            if record.revision <= self.floor or record.revision in self._loads:
                 old_bytes += record.size_bytes
             else:
                 new_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
@@ -103,6 +108,7 @@ class Log:
         new = {record.revision: record for record in compacted}
         self.records, self.floor = compacted + self.records[len(old) :], floor
         self.unlogged_bytes = 0
+        self._loads -= old.keys()
         return {revision: new.get(revision) for revision in old if new.get(revision) != old[revision]}
 
 

@@ -2,8 +2,8 @@
 
 import weakref
 from array import array
-from collections import Counter
 from collections.abc import Iterable
+from itertools import compress, count
 
 from tasuki.emulator.engine.memory import Counts, zeroed
 
@@ -27,7 +27,7 @@ class RowCounters:
         self._words = memoryview(self.values).cast("Q")
         self._bank_rows = len(self._cells)
         self._slots: dict[int, int] | None = None
-        self._uses: Counter[int] = Counter()
+        self._uses = array("I", [0]) * self._bank_rows
         self._free: list[int] = []
         self._of_freed_slots: Counts = {}
 
@@ -38,6 +38,7 @@ class RowCounters:
             if not self._free:
                 self._free.append(len(self._cells))
                 self._cells.append(0)
+                self._uses.append(0)
             slots[cell] = self._free.pop()
             self._cells[slots[cell]] = cell
         slot = slots[cell]
@@ -45,27 +46,38 @@ class RowCounters:
             self._uses[slot] += 1
         return slot
 
+    def take_all(self, cells: list[int]) -> Iterable[int]:
+        """`take` each. That is quicker if all are new, as when a switch catches up."""
+        slots, new_slots = self._slots_by_cell(), range(len(self._cells), len(self._cells) + len(cells))
+        added = dict(zip(cells, new_slots, strict=True))
+        if self._free or len(added) < len(cells) or not slots.keys().isdisjoint(cells):
+            return list(map(self.take, cells))
+        slots.update(added)
+        self._cells.fromlist(cells)
+        self._uses += array("I", [1]) * len(cells)
+        return new_slots
+
     def release(self, slot: int) -> None:
-        if slot not in self._uses or self._slots is None:
+        if slot >= len(self._uses) or not self._uses[slot] or self._slots is None:
             return
         self._uses[slot] -= 1
         if not self._uses[slot]:
-            del self._uses[slot], self._slots[self._cells[slot]]
+            del self._slots[self._cells[slot]]
             if self.remembers:
                 _add(self._of_freed_slots, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
             self._words[2 * slot] = self._words[2 * slot + 1] = 0
             self._free.append(slot)
 
     def release_all(self) -> None:
-        for slot in list(self._uses.elements()):
-            self.release(slot)
+        for slot in range(self._bank_rows, len(self._uses)):
+            for _ in range(self._uses[slot]):
+                self.release(slot)
 
     def add_to(self, counts: Counts) -> None:
         for cell, (packets, octets) in self._of_freed_slots.items():
             _add(counts, cell, packets, octets)
-        for slot, packets in enumerate(self._words[: 2 * len(self._cells) : 2]):
-            if packets:
-                _add(counts, self._cells[slot], packets, self._words[2 * slot + 1])
+        for slot in compress(count(), self._words[: 2 * len(self._cells) : 2]):
+            _add(counts, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
 
     def add_cell_to(self, counts: Counts, cell: int) -> None:
         _add(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))

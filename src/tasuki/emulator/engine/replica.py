@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from itertools import compress
 from mmap import MADV_DONTNEED, MADV_NOHUGEPAGE, MAP_PRIVATE, PAGESIZE, mmap
 from typing import Protocol
 
@@ -159,8 +160,10 @@ class Replica:
         if (packed := packer.changes([change.key for change in changes], values)) is None:
             return None
         slots = memoryview(packed.words).cast("Q")[packer.data_word :: packer.change_words]
-        for place, cell in enumerate(packed.ids):
-            if values[place]:
+        if packed.ids and all(values):
+            slots[:] = array("Q", self.counters[form.name].take_all(packed.ids))
+        else:
+            for place, cell in compress(enumerate(packed.ids), values):
                 slots[place] = self.counters[form.name].take(cell)
         return packed.words
 
