@@ -281,8 +281,10 @@ class Damage:
         self._situation = situation
         self._tried = tried
         self._hit = []
-        for generation in situation.state.generations.values():
-            if generation.stage is Stage.COMMITTED and is_hit(situation, generation):
+        faultless, nobody = situation.observed.faultless, frozenset[str]()
+        for number, generation in situation.state.generations.items():
+            is_suspect = not generation.routing.carrying <= faultless.get(number, nobody)
+            if is_suspect and generation.stage is Stage.COMMITTED and is_hit(situation, generation):
                 self._hit.append(generation)
         self.hit = frozenset(generation.number for generation in self._hit)
 

@@ -73,8 +73,10 @@ class Policy:
     """They are given up once a switch has taken this much longer than its model says."""
     detour_lasts_s: float = 5.0
     """A harmless detour is kept this long, since the next wave may well need it again."""
+    other_backups_last_s: float = 120.0
+    """One that has moved only backups is kept for as long as waves follow one another, up to this."""
     wait_for_closing_s: float = 15.0
-    """It is also kept until the routes before it have closed, for this long at most."""
+    """A detour is also kept until the routes before it have closed, for this long at most."""
     waves_to_wait_for_a_copy: int = 2
     """A release that could run on one copy waits this many reprogrammings for the others."""
     wait_for_a_spare_s: float = 30.0

@@ -238,6 +238,7 @@ class Reconciler:
         self._now_s = now_s
         self._observed = Observed()
         self._memory = Memory()
+        self._situation = Situation(network, state, self._observed, now_s, policy, self._memory)
         self._admission = Admission(self.situation, splitters)
         self._upkeep = Upkeep(self.situation, self._admission, splitters, epoch)
         self._outputs: list[Output] = []
@@ -267,7 +268,13 @@ class Reconciler:
         self._hit_before_step: frozenset[int] = frozenset()
 
     def situation(self) -> Situation:
-        return Situation(self.network, self.state, self._observed, self._now_s, self.policy, self._memory)
+        """Every sleeping procedure asks for this at every turn, so it is made only once."""
+        last = self._situation
+        if not (last.state is self.state and last.observed is self._observed and last.now_s == self._now_s):
+            self._situation = Situation(
+                self.network, self.state, self._observed, self._now_s, self.policy, self._memory
+            )
+        return self._situation
 
     @property
     def stored(self) -> State:

@@ -5,7 +5,8 @@ only the `plans` that have changed.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence, Set
+from itertools import filterfalse
 from typing import TypeVar
 
 from tasuki.forwarding import LoadedSegment
@@ -97,9 +98,10 @@ def _programs(release: Release) -> dict[str, str]:
     return dict(zip(ids, release.build.programs, strict=True))
 
 
-def stale_switches(state: State) -> frozenset[str]:
+def stale_switches(state: State, *, among: Set[str] | None = None) -> frozenset[str]:
     """Return the switches that hold retired segments and no others."""
-    return frozenset(state.nodes.with_segments - releases_by_host(state.releases).keys())
+    holding = state.nodes.with_segments if among is None else state.nodes.with_segments & among
+    return frozenset(filterfalse(releases_by_host(state.releases).__contains__, holding))
 
 
 @inverted

@@ -67,12 +67,16 @@ class Order:
 
 
 class RouteOrders:
-    """One leader's, with one at most for each deployment. Unless it `is_open`, steps search and wait."""
+    """One leader's, with one at most for each deployment. Unless it `is_open`, steps search and wait.
+
+    Each of the `waves` has switches that are to be claimed together, once their detours have come.
+    """
 
     def __init__(self) -> None:
         self._orders: dict[str, Order] = {}
         self._unsent: list[Order] = []
         self.is_open = True
+        self.waves: list[list[str]] = []
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._orders)

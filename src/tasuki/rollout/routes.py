@@ -159,7 +159,10 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         lacks_backup = len(current.routing.lasting.intersection(uplinks)) < 2
         if lacks_backup and not back.isdisjoint(uplinks):
             return True
-    return situation.now_s > current.created_s + situation.policy.detour_lasts_s
+    policy, since_s = situation.policy, current.created_s
+    if back.isdisjoint(release.carrying) and back <= situation.fabric.switches.keys():
+        since_s = min(max(since_s, situation.memory.claimed_s), since_s + policy.other_backups_last_s)
+    return situation.now_s > since_s + policy.detour_lasts_s
 
 
 def _is_slow_to_close(situation: Situation, current: Generation) -> bool:

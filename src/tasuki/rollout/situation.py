@@ -358,6 +358,8 @@ class Memory:
     """Since when drains, loads and flips have been standing back for repairs."""
     are_claims_put_off: bool = False
     """For one step, since the last was slow."""
+    claimed_s: float = -math.inf
+    """When a switch was last claimed."""
     could_wait_s: float = -math.inf
     """When a step last had leave to wait for workers."""
     taken_in: tuple[Stamp, int] | None = None

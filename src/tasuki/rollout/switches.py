@@ -11,8 +11,6 @@ from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-from scipy.cluster.hierarchy import DisjointSet
-
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
@@ -486,20 +484,27 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
 def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str]:
     """Order the detours round these switches, and keep those that need not await any.
 
-    Switches that one deployment crosses go together, so that it detours once.
+    Those that become due together go together, so that a deployment detours once. None joins a wave whose
+    detours are ordered, or those would have to be ordered again.
     """
-    groups, crossing = DisjointSet(switches), {each: _crossing(situation.state, [each]) for each in switches}
-    first_crossed: dict[str, str] = {}
-    for switch, deployments in crossing.items():
-        for deployment in deployments:
-            groups.merge(first_crossed.setdefault(deployment.id, switch), switch)
-    waiting: set[str] = set()
-    for root in dict.fromkeys(groups[switch] for switch in first_crossed.values()):
-        trial, group = situation.draft(), sorted(groups.subset(root))
-        for switch in group:
+    state, orders = situation.state, situation.memory.orders
+    waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
+    detouring = {each.id for wave in waves for each in _crossing(state, wave)}
+    waiting, new_wave = set(), []
+    for switch in sorted(set(switches).difference(*waves)):
+        crossing = {each.id for each in _crossing(state, [switch])}
+        if not crossing.isdisjoint(detouring):
+            waiting.add(switch)
+        elif crossing:
+            new_wave.append(switch)
+    orders.waves = []
+    for wave in filter(None, (*waves, new_wave)):
+        trial = situation.draft()
+        for switch in wave:
             trial.transition(switch, Cause.CLAIMED)
-        if Router.order(trial, _crossing(trial.state, group)):
-            waiting.update(group)
+        if Router.order(trial, _crossing(trial.state, wave)):
+            orders.waves.append(wave)
+            waiting.update(wave)
     return [switch for switch in switches if switch not in waiting]
 
 
@@ -608,6 +613,7 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
 
 
 def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
+    trial.memory.claimed_s = trial.now_s
     trial.memory.orders.forget(each.deployment for each in trial.state.generations.on(*switches))
     trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
     for switch in switches:
@@ -820,7 +826,8 @@ def _to_collect(situation: Situation) -> list[str]:
 def _being_collected(situation: Situation) -> frozenset[str]:
     """Return the stale switches that are draining. They stay after all if the calm ends first."""
     away = situation.reprogramming()
-    return stale_switches(situation.state) & away if away and _is_calm(situation) else frozenset()
+    stale = stale_switches(situation.state, among=away)
+    return stale if stale and _is_calm(situation) else frozenset()
 
 
 def _wave_to_join(situation: Situation) -> set[str]:
