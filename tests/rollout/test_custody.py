@@ -338,11 +338,10 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     cluster.has_election = True
     # A packet that still waited for its receipt when the owner was cut off is lost, with its write.
     seen, met = cluster.promises.seen[REGISTER], cluster.promises.met[REGISTER]
-    seen[:] = [
-        count
-        for count, packet in zip(seen, met, strict=True)
-        if packet.delivered or packet.sent_s > paused_s or seen.count(count) == 1
-    ]
+    for index, packet in enumerate(met):
+        if packet.sent_s == paused_s and not packet.delivered and seen.count(seen[index]) > 1:
+            del seen[index]
+            break
     expect_counting_to_go_on(cluster)
     assert not losses(cluster)
 
