@@ -30,6 +30,7 @@ from tasuki.rollout.jobs import (
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.making_room import PlannedMove, RoomMaker
 from tasuki.rollout.occupancies import occupancy
+from tasuki.rollout.overtaking import let_a_near_flip_pass
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.retries import CutShort, Races, Search, SearchLog
 from tasuki.rollout.situation import Situation
@@ -212,6 +213,8 @@ class Admission:
             decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s), build)
             tried.append(build)
             yield ForBlobs(compiled.blobs)
+            if edit.restores is None:
+                yield from let_a_near_flip_pass(self._now, name)
             while True:
                 yield from until(lambda: not intent.is_leaving(self._now(), name))
                 with contextlib.suppress(_MoveUnderWayError):

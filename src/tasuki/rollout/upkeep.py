@@ -74,6 +74,7 @@ class Upkeep:
         self._tried_to_spread: dict[str, Hashable] = {}
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._last_shortened_s = now().now_s
+        self._looked_at_all_s = -float("inf")
         # A new leader would otherwise begin with the same deployments as the last one did.
         self._turn_to_shorten = epoch
 
@@ -89,6 +90,12 @@ class Upkeep:
                 self._moving.add(name)
                 yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
         yield from self._report_overdue(situation, moves)
+        if not 0 <= situation.now_s - self._looked_at_all_s < situation.policy.tick_s:
+            self._looked_at_all_s = situation.now_s
+            yield from self._optional_work(situation)
+
+    def _optional_work(self, situation: Situation) -> Iterator[Procedure[None]]:
+        """To find any takes a walk of all deployments."""
         if found := self._next_outdated(situation):
             deployment, release = found
             self._improving.add(deployment.id)
