@@ -73,8 +73,8 @@ class Policy:
     """They are given up once a switch has taken this much longer than its model says."""
     detour_lasts_s: float = 5.0
     """A harmless detour is kept this long, since the next wave may well need it again."""
-    other_backups_last_s: float = 120.0
-    """One that has moved only backups is kept for as long as waves follow one another, up to this."""
+    amid_waves_s: float = 60.0
+    """While waves follow one another, it ignores switches that are not its own for this long at most."""
     wait_for_closing_s: float = 15.0
     """A detour is also kept until the routes before it have closed, for this long at most."""
     waves_to_wait_for_a_copy: int = 2

@@ -150,6 +150,8 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
     back = rest.what_is_back(situation, current)
     if not back or (_is_slow_to_close(situation, current) and not harm(NO_ROUTES, current.routing)):
         return False
+    if _is_only_passing_by(situation, current, release, back):
+        return False
     if release.is_flawed_on(current.routing) or current.borrows_from:
         return True
     if situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation):
@@ -159,10 +161,28 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         lacks_backup = len(current.routing.lasting.intersection(uplinks)) < 2
         if lacks_backup and not back.isdisjoint(uplinks):
             return True
-    policy, since_s = situation.policy, current.created_s
-    if back.isdisjoint(release.carrying) and back <= situation.fabric.switches.keys():
-        since_s = min(max(since_s, situation.memory.claimed_s), since_s + policy.other_backups_last_s)
-    return situation.now_s > since_s + policy.detour_lasts_s
+    return situation.now_s > current.created_s + situation.policy.detour_lasts_s
+
+
+def _is_only_passing_by(situation: Situation, current: Generation, release: Release, back: set[str]) -> bool:
+    """Say whether switches that are back are likely to be of no use, and others to be back in a moment.
+
+    Flawed routes miss all that is away. Amid waves they would be renewed for each, and miss the next one.
+    """
+    policy, routing = situation.policy, current.routing
+    until_s = min(situation.memory.claimed_s + policy.detour_lasts_s, current.created_s + policy.amid_waves_s)
+    if situation.now_s > until_s or current.borrows_from or harm(NO_ROUTES, routing):
+        return False
+    if not back <= situation.fabric.switches.keys() or not current.missing.isdisjoint(
+        situation.observed.down
+    ):
+        return False
+    copies = release.placement.copies
+    if any(len(current.hosts[index]) < len(copies[index]) for index in release.chain.stateful_segments):
+        return False  # Any switch might be a safer standby.
+    is_rest_awaited = situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation)
+    usual = _usual_nodes(situation, current.deployment, release)
+    return not is_rest_awaited and usual.isdisjoint(back) and not usual.isdisjoint(current.missing)
 
 
 def _is_slow_to_close(situation: Situation, current: Generation) -> bool:
@@ -934,12 +954,18 @@ def _missing(
     # a large outage every wave would have them all routed anew.
     if is_makeshift or (release.is_flawed_on(routing) and not lacks_only_endpoints):
         return away.union(hold_downs)
-    usual = set(release.carrying) | schedule.switches_to_rest_on(situation.state, deployment.id)
+    usual = _usual_nodes(situation, deployment.id, release)
+    return (away & usual).union(link for link in hold_downs if link_ends(link) <= usual)
+
+
+def _usual_nodes(situation: Situation, deployment: str, release: Release) -> set[str]:
+    """Return those that a release's paths and backups use while nothing is away."""
+    usual = set(release.carrying) | schedule.switches_to_rest_on(situation.state, deployment)
     for route in release.placement.routes:
         usual.update(route.path)
-    for port in ports:
+    for port in release.chain.service.ports:
         usual.update((port.endpoint, *situation.fabric.endpoints[port.endpoint].switches))
-    return (away & usual).union(link for link in hold_downs if link_ends(link) <= usual)
+    return usual
 
 
 def unreserved_entries(

@@ -800,6 +800,8 @@ def _to_collect(situation: Situation) -> list[str]:
     rollouts = sum(each.target != each.serving for each in unsettled_deployments(state)) if wave else 0
     if not wave or rollouts >= policy.fewest_in_a_crowd or not _is_calm(situation):
         return []
+    if paid_for := stale_switches(state, among=set[str]().union(*situation.memory.orders.waves)):
+        return sorted(paid_for)
     stale = sorted(filter(situation.in_service, stale_switches(state)))
     stale.sort(key=lambda switch: state.node(switch).pipeline.number)
     if len(stale) <= policy.stale_kept_for_undo:

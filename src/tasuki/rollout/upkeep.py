@@ -90,17 +90,17 @@ class Upkeep:
                 self._moving.add(name)
                 yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
         yield from self._report_overdue(situation, moves)
+        if found := self._next_outdated(situation):
+            deployment, release = found
+            self._improving.add(deployment.id)
+            yield _marked(self._improving, deployment.id, self._split_again(deployment, release))
         if not 0 <= situation.now_s - self._looked_at_all_s < situation.policy.tick_s:
             self._looked_at_all_s = situation.now_s
             yield from self._optional_work(situation)
 
     def _optional_work(self, situation: Situation) -> Iterator[Procedure[None]]:
         """To find any takes a walk of all deployments."""
-        if found := self._next_outdated(situation):
-            deployment, release = found
-            self._improving.add(deployment.id)
-            yield _marked(self._improving, deployment.id, self._split_again(deployment, release))
-        elif found := self._next_to_improve(situation):
+        if found := self._next_to_improve(situation):
             deployment, release = found
             self._improving.add(deployment.id)
             yield _marked(self._improving, deployment.id, self._improve(deployment, release))
