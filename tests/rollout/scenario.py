@@ -39,7 +39,7 @@ def observed_with(situation: Situation, reports: Mapping[str, NodeReport | None]
 
 
 class Scenario(World):
-    is_strict = False
+    is_strict = puts_off_routine = False
 
     def __init__(self, fabric: Fabric | None = None, policy: Policy = DEFAULT_POLICY) -> None:
         self.policy = policy

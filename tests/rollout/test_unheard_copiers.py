@@ -25,6 +25,7 @@ def world_with_a_copier(
     """Returns it with its one deployment, and a copier that carries that one's packets."""
     setting = tenants.Setting(names="a", copies=(copies,))
     world = CopyingWorld(seed, Weather(edits=0, maintenance=0), fabric=small_clos(), setting=setting)
+    world.puts_off_routine = False  # These cases count on their timing.
     world.settle()
     while True:
         world.tick(world._edit)
@@ -139,6 +140,9 @@ def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile():
     give_up_the_silent_switches(world)
     cut_a_busy_link(world, copier, neighbour)
     heal(world)
+    packets, counts = world.promises.packets, packet_counts(world.leader.state)[name]
+    assert counts["replicated"] == sum(packet.is_copy for packet in packets)
+    assert counts["delivered"] == sum(packet.delivered for packet in packets)
     check_that_all_losses_are_counted(world, name, gaps=1)
 
 

@@ -5,6 +5,7 @@ Nothing here decides anything. That is left to the real `Reconciler`, `Assignmen
 
 import contextlib
 import itertools
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -13,10 +14,18 @@ from typing import TYPE_CHECKING
 from tasuki.control import ledger
 from tasuki.control.domain import messages
 from tasuki.control.domain.assignments import Assignments
-from tasuki.control.domain.holdings import Holdings, routes_of
+from tasuki.control.domain.holdings import Holdings, Wanted
 from tasuki.emulator.device.arbitration import Client
 from tasuki.errors import NotFoundError, TasukiError
 from tasuki.forwarding import NodeConfig, NodeReport, Page
+from tasuki.forwarding.reports import (
+    NO_REPORT,
+    UNAWAITED_WITHIN_S,
+    decode_report,
+    encode_report,
+    is_awaited,
+    report_patch,
+)
 from tasuki.rollout import (
     CellsRead,
     CompileJob,
@@ -91,6 +100,7 @@ class Leader:
         self._observer = Observer(world.fabric.neighbours)
         self._has_news, self._next_tick_s = False, 0.0
         self._last_reports: dict[str, NodeReport] = {}
+        self._is_urgent = True
         self._storing: set[int] = set()
         self._tickets = itertools.count(1)
         self._askers: dict[int, Callable[[object], None]] = {}
@@ -194,7 +204,8 @@ class Leader:
                 is_slow = self.is_slow and not is_planning
                 takes_s = self.rng.uniform(-0.1, 0.3) if is_slow else 0
                 self._after(takes_s, lambda: reconciler.Done(ticket, self._solve(job)))
-            case reconciler.Send(configs):
+            case reconciler.Send(configs, is_urgent):
+                self._is_urgent = is_urgent or not self.world.puts_off_routine
                 self.send(configs)
             case reconciler.Answer(ticket, outcome) if ticket > 0:
                 self.answers[ticket] = outcome
@@ -253,7 +264,7 @@ class Leader:
     def send(self, configs: dict[str, NodeConfig]) -> None:
         for config in configs.values():
             expect(config.revision <= self.store.serial, DURABLE, "a node is told what is not stored")
-        self._assignments.configure(configs)
+        self._assignments.configure(configs, is_urgent=self._is_urgent)
 
     def drive_nodes(self) -> None:
         """A dead leader's controllers may go on doing this."""
@@ -347,8 +358,8 @@ class Driver:
 
     def __init__(self, world: "World", node: str, bid: ElectionId, reports: deque) -> None:
         self._world, self._node, self._bid, self._reports = world, node, bid, reports
-        self._config: messages.Configure | None = None
-        self._routes = {}
+        self._wanted: Wanted | None = None
+        self._reported, self._unawaited, self._report_due_s = NO_REPORT, None, math.inf
         self._is_written = False
         self._process: Process | None = None
         self._client = Client(self, knows_secret=True)
@@ -357,7 +368,7 @@ class Driver:
         self._said_dead: bool | None = None
 
     def configure(self, config: messages.Configure) -> None:
-        self._config, self._routes, self._is_written = config, routes_of(config, self._routes), False
+        self._wanted = Wanted.after(self._wanted, config, self._world.now_s)
 
     def turn(self) -> None:
         process = self._world.wiring.processes.get(self._node)
@@ -369,13 +380,29 @@ class Driver:
         is_new_session = process is not self._process
         if is_new_session:
             self._process, self._holdings, self._is_written = process, None, False
+            self._reported = NO_REPORT
             process.arbiter.bid(self._client, self._bid)
         if process.arbiter.primary is not self._client:
             return
-        if self._config and not (self._is_written or process.loading) and self._world.rng.random() < 0.7:
-            self._write(process, self._config)
-        if report := process.report(even_if_unchanged=is_new_session):
-            self._report(report)
+        if self._wanted and self._wanted.due_s <= self._world.now_s:
+            self._wanted.begin_write()
+            self._is_written = False
+        if self._wanted and not (self._is_written or process.loading) and self._world.rng.random() < 0.7:
+            self._write(process, self._wanted)
+        if report := process.report(even_if_unchanged=is_new_session) or self._unawaited:
+            self._pass_on(process, report)
+
+    def _pass_on(self, process: Process, report: NodeReport) -> None:
+        """Keeps back what is not awaited, as a node does, and sends the rest through the real encoding."""
+        last, now_s = self._reported, self._world.now_s
+        patch = report_patch(last, report)
+        self._unawaited, self._report_due_s = report, min(self._report_due_s, now_s + UNAWAITED_WITHIN_S)
+        is_due = "counts" in patch or now_s >= self._report_due_s or not self._world.puts_off_routine
+        if is_due or is_awaited(last, patch, process.routes):
+            self._reported = decode_report(last, encode_report(last, patch))
+            expect(self._reported == report, NO_DROPS, f"a report of {self._node} is garbled")
+            self._unawaited, self._report_due_s = None, math.inf
+            self._report(self._reported)
 
     def _hear_nothing(self, *, is_dead: bool) -> None:
         now_s = self._world.now_s
@@ -389,16 +416,19 @@ class Driver:
     def _report(self, report: NodeReport | None, *, is_dead: bool = False) -> None:
         self._reports.append((messages.Report(self._node, self._bid.assignment, None, is_dead), report))
 
-    def _write(self, process: Process, config: messages.Configure) -> None:
+    def _write(self, process: Process, wanted: Wanted) -> None:
+        config = wanted.config
         holdings = self._holdings = self._holdings or Holdings(process.inventory())
         if holdings.accepts(config):
             if pipeline := holdings.pipeline_to_load(config):
                 process.reprogram(DeviceConfig(config.boot, config.revision, pipeline, {}), self._world.now_s)
                 holdings.note_loaded(config, pipeline)
                 return
-            contents = {key.digest: b"" for key in holdings.banks_to_add(config, self._routes)}
-            for order in holdings.cells_to_restore(config, self._routes):
+            contents = {key.digest: b"" for key in holdings.banks_to_add(wanted)}
+            for order in holdings.cells_to_restore(wanted):
                 process.machine.restore_cells(order.register, order.generation, order.page)
-            process.apply(holdings.change(config, self._routes, contents))
-            holdings.note_written(config, self._routes)
+            process.apply(change := holdings.change(wanted, contents))
+            holdings.note_written(wanted, change)
+            if change.is_urgent or change.sweeps:
+                self._report_due_s = self._world.now_s
         self._is_written = True

@@ -70,6 +70,8 @@ class World:
     is_strict = True
     """Links have rates, each port has several flows, controllers use registers, and registers are held to
     `verdicts.py`. Scenarios that are written by hand do without, since they count on their timing."""
+    puts_off_routine = True
+    """Routine writes and unawaited reports take as long as they may. Otherwise they go at once."""
     leader_type = Leader
     promises_type = Promises
     policy = DEFAULT_POLICY

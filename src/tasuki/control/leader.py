@@ -351,8 +351,8 @@ class Leader:
             match output:
                 case reconciler.Save(before, after):
                     self._tasks.create_task(self._save(before, after))
-                case reconciler.Send(configs):
-                    self.fleet.configure(configs)
+                case reconciler.Send(configs, is_urgent):
+                    self.fleet.configure(configs, is_urgent=is_urgent)
                 case reconciler.SaveBlobs(number, blobs):
                     self._tasks.create_task(
                         self._save_blobs(number, self._tickets.setdefault(number, _Ticket()), blobs)

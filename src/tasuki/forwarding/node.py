@@ -2,10 +2,10 @@
 
 import enum
 from collections.abc import Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
-from tasuki.forwarding.entries import Entry, Register, Run
+from tasuki.forwarding.entries import Entry, Forward, Register, Run
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.terms import Holding, ReplicaSet
 
@@ -119,6 +119,12 @@ class NodeRoutes:
     loading: frozenset[str] = frozenset()
     """The switches that may still be in the outage of a reprogramming. Their silence is no failure."""
 
+    @property
+    def only_forwards(self) -> bool:
+        """Whether the node just passes packets from neighbour to neighbour."""
+        is_plain = all(isinstance(entry.action, Forward) for entry in self.entries)
+        return is_plain and not (self.ports or self.waits or self.invitations)
+
     def step_of(self, run: Run) -> int:
         """Returns how many segments a packet has run before this one, in all its passes."""
         return run.earlier_passes * len(self.segment_hosts) + run.segment
@@ -207,6 +213,12 @@ class Progress:
         """The neighbours that were cut and have not come back."""
         return self.cut.difference(self.restored)
 
+    @property
+    def troubles(self) -> object:
+        """All that the planner must look at again when it changes, besides the phase."""
+        registers = self.took_over, self.lacking, self.confirmed, self.recovered, self.is_catching_up
+        return self.cut, self.cut and self.down, self.buffered, registers
+
 
 @dataclass(frozen=True, slots=True)
 class NodeReport:
@@ -252,20 +264,3 @@ class NodeReport:
 
     Each deployment that can queue any here is listed, since a crash leaves a gap in its counts.
     """
-    still_idle: tuple[str, ...] = ()
-    """On its way to the leader: the segments whose `idle_counters` are as in the stream's last report."""
-
-    def abridged(self, last: "NodeReport | None") -> "NodeReport":
-        """Leave out the idle counts that the stream has carried already, which may be millions."""
-        known = last.idle_counters if last else {}
-        same = tuple(name for name, arrays in self.idle_counters.items() if known.get(name) is arrays)
-        new = {name: arrays for name, arrays in self.idle_counters.items() if name not in same}
-        return replace(self, idle_counters=new, still_idle=same) if same else self
-
-    def completed(self, last: "NodeReport | None") -> "NodeReport":
-        """Undo `abridged`. The counts are the very same objects, so they compare at once."""
-        if not self.still_idle:
-            return self
-        known = last.idle_counters if last else {}
-        same = {name: known[name] for name in self.still_idle}
-        return replace(self, idle_counters={**same, **self.idle_counters}, still_idle=())

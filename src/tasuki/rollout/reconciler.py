@@ -158,7 +158,10 @@ class SaveBlobs:
 
 @dataclass(frozen=True, slots=True)
 class Send:
+    """While a link is cut, all of it `is_urgent`: a switch may not hear of a commit from its neighbours."""
+
     configs: Mapping[str, NodeConfig]
+    is_urgent: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -627,7 +630,8 @@ class Reconciler:
             nodes = changed_nodes(before, self.state) if self._has_told_all else fabric.neighbours
             self._has_told_all = True
             if nodes:
-                self._outputs.append(Send(node_configs(fabric, self.state, sorted(nodes))))
+                configs = node_configs(fabric, self.state, sorted(nodes))
+                self._outputs.append(Send(configs, is_urgent=bool(self._observed.troubled)))
         else:
             self._has_told_all = False
         if write.planned:

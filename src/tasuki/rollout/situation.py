@@ -15,6 +15,7 @@ from cachetools import LRUCache
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import NodeReport, Phase, Progress
+from tasuki.forwarding.patches import patch_between
 from tasuki.place import Network, Outage, Routing
 from tasuki.rollout.budget import Budget
 from tasuki.rollout.indexed import IndexedTable, Stamp, known_while
@@ -128,6 +129,7 @@ class Observer:
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless: dict[int, frozenset[str]] = {}
+        self._ailing: set[str] = set()
         self._troubles: dict[str, set[int]] = {}
         self._troubled_since_s: dict[int, float] = {}
         self._buffering: dict[str, set[int]] = {}
@@ -173,10 +175,11 @@ class Observer:
         self._snapshot = None
         self._unheard.discard(node)
         earlier = self._reports.get(node)
-        was_faultless_in = _faultless_in(earlier) if node not in self._down else set()
+        live_before = earlier.generations if earlier and node not in self._down else {}
+        changed = patch_between(live_before, report.generations if report else {})
         if not (report and earlier and report.pipeline == earlier.pipeline and node not in self._down):
             self._pipelines = Stamp()
-        goes_well = node not in self._down and _goes_well(earlier, report)
+        goes_well = node not in self._down and node not in self._ailing and _goes_well(earlier, report)
         if report is None:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
@@ -191,12 +194,13 @@ class Observer:
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
+            is_news = is_news or any(_has_moved_on(live_before.get(n), each) for n, each in changed.items())
             if node in self._down:
                 self._back[node] = now_s - self._down.pop(node)
         if is_news:
             self._news += 1
-            self._mishaps += not goes_well
-            self._index(node, report, was_faultless_in)
+            self._index(node, report, changed)
+            self._mishaps += not goes_well or node in self._ailing
             if self._troubles or self._troubled_since_s:
                 self._date_troubles(node, report, now_s)
         return is_news
@@ -207,12 +211,18 @@ class Observer:
             self._senders = []
         self._senders.append(node)
 
-    def _index(self, node: str, report: NodeReport | None, was_faultless_in: set[int]) -> None:
+    def _index(self, node: str, report: NodeReport | None, changed: Mapping[int, Progress | None]) -> None:
         """Bring the views by generation up to date. A node that is out of reach keeps its last troubles."""
-        for number in _faultless_in(report) ^ was_faultless_in:
-            if nodes := self._faultless.pop(number, frozenset()) ^ {node}:
-                self._faultless[number] = nodes
-        if report:
+        for number, each in changed.items():
+            is_faultless = each is not None and not (each.cut or each.took_over or each.lacking)
+            if is_faultless != (node in self._faultless.get(number, _NOBODY)):
+                self._faultless[number] = self._faultless.get(number, _NOBODY) ^ {node}
+                if not self._faultless[number]:
+                    del self._faultless[number]
+        if report and (node in self._ailing or any(map(_is_ailing, filter(None, changed.values())))):
+            self._ailing.discard(node)
+            if any(map(_is_ailing, report.generations.values())):
+                self._ailing.add(node)
             self._troubles.pop(node, None)
             if troubles := {n for n, each in report.generations.items() if each.cut or each.buffered}:
                 self._troubles[node] = troubles
@@ -247,28 +257,28 @@ class Observer:
 def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
     if earlier is None or report is None or earlier.boot != report.boot or report.rejected:
         return False
-    if earlier.probed != report.probed:
-        return False
-    for each in (*earlier.generations.values(), *report.generations.values()):
-        if each.cut or each.buffered or each.took_over or each.lacking:
-            return False
-    return True
+    return earlier.probed == report.probed
 
 
-def _faultless_in(report: NodeReport | None) -> set[int]:
-    generations = report.generations.items() if report else ()
-    return {number for number, each in generations if not (each.cut or each.took_over or each.lacking)}
+def _is_ailing(progress: Progress) -> bool:
+    return bool(progress.cut or progress.buffered or progress.took_over or progress.lacking)
+
+
+def _has_moved_on(before: Progress | None, after: Progress | None) -> bool:
+    """Say whether a generation has changed on a node in more than its counts."""
+    return not (before and after and before.phase is after.phase and before.troubles == after.troubles)
 
 
 def _standing(report: NodeReport) -> object:
-    """Return all of a report but its counts."""
-    progress = {}
-    for number, each in report.generations.items():
-        down = each.cut and each.down
-        registers = each.took_over, each.lacking, each.confirmed, each.recovered, each.is_catching_up
-        progress[number] = each.phase, each.cut, down, registers, each.buffered
-    device = report.boot, report.pipeline, report.reprogramming, report.rejected
-    return device, progress, report.probed, report.registers
+    """Return all of a report but its counts and its generations."""
+    return (
+        report.boot,
+        report.pipeline,
+        report.reprogramming,
+        report.rejected,
+        report.probed,
+        report.registers,
+    )
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,9 +8,10 @@ import pytest
 
 from tasuki.emulator import process, serving
 from tasuki.errors import ConflictError, ForbiddenError, InputError, UnavailableError
-from tasuki.forwarding import NodeReport, Pipeline
+from tasuki.forwarding import Pipeline
+from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.wire.p4runtime.client import NodeClient
-from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack, unpack
+from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.control.domain.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
 from tests.support.keyrings import keyring
@@ -99,11 +100,11 @@ async def test_a_node_that_leaves_waits_until_its_last_report_has_been_read(monk
     directory = directory_of(NODES, ())
     async with serving("s0", FABRIC, directory) as device:
         async with bidding(directory, 1, 5) as late:
-            leaving, last = asyncio.create_task(process.leave(device)), None
+            leaving, last = asyncio.create_task(process.leave(device)), b""
             await asyncio.sleep(0.3)
             assert not leaving.done()
             with contextlib.suppress(UnavailableError):
                 while True:
                     last = await late.receive()
-            assert unpack(last, NodeReport).has_left
+            assert decode_report(NO_REPORT, last).has_left
         await asyncio.wait_for(leaving, PATIENCE_S / 2)

@@ -14,16 +14,18 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from tasuki.control.domain import messages
 from tasuki.control.domain.messages import FromLeader, PackedRoutes
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeConfig
+from tasuki.forwarding import NodeConfig, NodeRoutes
+from tasuki.forwarding.patches import patch_between
 
 _OFFER_EVERY_S = 0.5
 # For a node that is dead, or that works and is only away from home.
 _OFFER_RARELY_S = 5.0
+_NO_CONFIG = NodeConfig(boot="", revision=0)
 
 
 @dataclass(slots=True)
@@ -38,11 +40,12 @@ class _Offers:
 
 @dataclass(slots=True)
 class _Assignment:
-    """Where a node is now, and the generations whose routes its controller has."""
+    """Where a node is now, and what its controller was last sent."""
 
     controller: str
     number: int
-    generations: frozenset[int] = frozenset()
+    sent: NodeConfig = _NO_CONFIG
+    routes: Mapping[int, NodeRoutes] = field(default_factory=dict)
 
 
 class Assignments:
@@ -109,11 +112,12 @@ class Assignments:
 
     # Nodes
 
-    def configure(self, configs: Mapping[str, NodeConfig]) -> None:
+    def configure(self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True) -> None:
+        """Unless it `is_urgent`, a controller may put off a config that `_is_routine`."""
         for node, config in configs.items():
             if config != self._configs.get(node):
                 self._configs[node] = config
-                self._send_config(node)
+                self._send_config(node, is_urgent=is_urgent)
 
     def heeds(self, report: messages.Report) -> bool:
         """Say whether a report is from the node's present controller. An earlier one's may be older news."""
@@ -187,21 +191,21 @@ class Assignments:
             self._assigned[node] = _Assignment(controller, self.latest)
             self._send_config(node)
 
-    def _send_config(self, node: str) -> None:
+    def _send_config(self, node: str, *, is_urgent: bool = True) -> None:
         config, assignment = self._configs.get(node), self._assigned.get(node)
         if config is None or assignment is None:
             return
-        routes = tuple(
-            each.generation if each.generation in assignment.generations else PackedRoutes.of(each)
-            for each in config.routes
-        )
-        assignment.generations = frozenset(each.generation for each in config.routes)
+        sent, earlier = assignment.sent, assignment.routes
+        wanted = {each.generation: each for each in config.routes}
+        assignment.sent, assignment.routes = config, wanted
+        added, removed = sorted(wanted.keys() - earlier.keys()), sorted(earlier.keys() - wanted.keys())
+        routes = dict.fromkeys(removed) | {number: PackedRoutes.of(wanted[number]) for number in added}
         message = messages.Configure(
             node=node,
             boot=config.boot,
             revision=config.revision,
             routes=routes,
-            commits=config.commits,
+            commits=patch_between(sent.commits, config.commits),
             reprogram=config.reprogram,
             forget=config.forget,
             senders=config.senders,
@@ -210,8 +214,25 @@ class Assignments:
             probes=config.probes,
             kept_registers=config.kept_registers,
             ports=config.ports,
+            is_urgent=is_urgent,
+            can_wait=not (is_urgent or added) and _is_routine(sent, config, [earlier[n] for n in removed]),
         )
         self._send(assignment.controller, message)
+
+
+def _is_routine(sent: NodeConfig, config: NodeConfig, removed: Sequence[NodeRoutes]) -> bool:
+    """Say whether a config with no new routes only commits, or removes closed routes, that pass through.
+
+    Such a switch hears of a commit from its neighbours, as it spreads from the racks and the hosts. The room
+    of closed routes is needed only by new ones, and the removal then goes with those.
+    """
+    if replace(config, revision=sent.revision, routes=sent.routes, commits=sent.commits) != sent:
+        return False
+    if any(each.generation not in sent.commits.get(each.deployment, ()) for each in removed):
+        return False
+    committing = patch_between(sent.commits, config.commits)
+    changed = [*removed, *(each for each in config.routes if each.deployment in committing)]
+    return all(each.only_forwards for each in changed)
 
 
 def homes(fabric: Fabric, controllers: Collection[str]) -> dict[str, str]:

@@ -3,15 +3,15 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 import structlog
 
 from tasuki.control.domain.blobs import Blobs
-from tasuki.control.domain.holdings import Holdings, routes_of
-from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Relay, Report
+from tasuki.control.domain.holdings import Holdings, Wanted
+from tasuki.control.domain.messages import Configure, FromController, Outranked, Relay, Report
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveSender
@@ -54,20 +54,25 @@ class Driver:
         self._node = node
         self._election_id = election_id
         self._around = around
-        self._config: Configure | None = None
-        self._routes: Mapping[int, PackedRoutes] = {}
+        self._wanted: Wanted | None = None
         self._config_changed = asyncio.Event()
+        self._write_timer: asyncio.TimerHandle | None = None
         self._client: NodeClient | None = None
         self._dialled = asyncio.Event()
         self._outranked = self._is_reprogramming = False
         self._feeds: asyncio.Queue[bytes] = asyncio.Queue(_MOST_QUEUED_FEEDS)
 
     def configure(self, config: Configure) -> None:
-        self._routes = routes_of(config, self._routes)
-        self._config = config
+        self._wanted = Wanted.after(self._wanted, config, time.monotonic())
         if self._is_reprogramming:  # The banks are then at hand when the outage ends.
-            self._around.blobs.prefetch(key.digest for each in self._routes.values() for key in each.banks)
-        self._config_changed.set()
+            routes = self._wanted.routes.values()
+            self._around.blobs.prefetch(key.digest for each in routes for key in each.banks)
+        if self._write_timer:
+            self._write_timer.cancel()
+        if (wait_s := self._wanted.due_s - time.monotonic()) > 0:
+            self._write_timer = asyncio.get_running_loop().call_later(wait_s, self._config_changed.set)
+        else:
+            self._config_changed.set()
 
     def feed(self, encoded: bytes) -> None:
         """Pass a feed on. The leader sends another if no answer comes, so this may drop it."""
@@ -165,8 +170,9 @@ class Driver:
         while True:
             self._config_changed.clear()
             try:
-                if self._config is not None:
-                    await self._match(client, holdings, self._config)
+                if self._wanted is not None:
+                    self._wanted.begin_write()
+                    await self._match(client, holdings, self._wanted)
             except NotFoundError as error:
                 log.warning("content missing", node=self._node, why=str(error))
                 await asyncio.sleep(_BLOB_RETRY_S)
@@ -177,10 +183,10 @@ class Driver:
                 holdings = Holdings(await client.inventory())
             await self._config_changed.wait()
 
-    async def _match(self, client: NodeClient, holdings: Holdings, config: Configure) -> None:
+    async def _match(self, client: NodeClient, holdings: Holdings, wanted: Wanted) -> None:
+        config, blobs = wanted.config, self._around.blobs
         if not holdings.accepts(config):
             return
-        routes, blobs = self._routes, self._around.blobs
         if pipeline := holdings.pipeline_to_load(config):
             programs = await blobs.get(segment.program for segment in pipeline.segments)
             self._is_reprogramming = True
@@ -189,10 +195,12 @@ class Driver:
             finally:
                 self._is_reprogramming = False
             holdings.note_loaded(config, pipeline)
-            if self._config is not config:  # Routes have come during the outage, and are awaited.
+            if self._config_changed.is_set():  # Routes have come during the outage, and are awaited.
                 return
-        contents = await blobs.get(key.digest for key in holdings.banks_to_add(config, routes))
-        for order in holdings.cells_to_restore(config, routes):
+        contents = await blobs.get(key.digest for key in holdings.banks_to_add(wanted))
+        for order in holdings.cells_to_restore(wanted):
             await client.ask(order)
-        await client.write(holdings.change(config, routes, contents))
-        holdings.note_written(config, routes)
+        change = holdings.change(wanted, contents)
+        # A bank may be large, and on the stream it would hold up probes and other tenants' feeds.
+        await (client.write(change) if change.add_banks else client.write_on_stream(change))
+        holdings.note_written(wanted, change)

@@ -26,6 +26,7 @@ from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.forwarding.controller_queue import Batch, Reading
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.feeds import Fed, Feed
+from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs
@@ -43,7 +44,6 @@ _BELOW_EVERY_EPOCH = -1
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_fed = msgspec.msgpack.Decoder(Fed).decode
-_decode_report = msgspec.msgpack.Decoder(NodeReport).decode
 
 log = structlog.get_logger()
 
@@ -198,9 +198,9 @@ class Fleet:
                 connection.give_up()
             self._connections.clear()
 
-    def configure(self, configs: Mapping[str, NodeConfig]) -> None:
+    def configure(self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True) -> None:
         """Never waits. A node's latest config replaces its earlier ones, sent or not."""
-        self._assignments.configure(configs)
+        self._assignments.configure(configs, is_urgent=is_urgent)
 
     def feed(self, node: str, feed: Feed) -> None:
         """Never waits, and the feed may be lost."""
@@ -377,9 +377,9 @@ class Fleet:
     def _heed(self, report: messages.Report) -> None:
         if self._assignments.heeds(report):
             self._assignments.note_reach(report)
-            last, heard = self._last_reports.pop(report.node, None), None
+            last, heard = self._last_reports.pop(report.node, NO_REPORT), None
             if report.encoded is not None:
-                heard = self._last_reports[report.node] = _decode_report(report.encoded).completed(last)
+                heard = self._last_reports[report.node] = decode_report(last, report.encoded)
             self._on_report(report.node, heard)
             if report.is_dead:
                 self._on_death(report.node)

@@ -1,18 +1,38 @@
-"""What a controller must write to a node to make it match its config. No I/O."""
+"""What a controller must write to a node to make it match its config, and when. No I/O."""
 
+import math
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 from tasuki.control.domain.messages import Configure, PackedRoutes
 from tasuki.forwarding import Pipeline
+from tasuki.forwarding.patches import patch_between, patched
 from tasuki.wire.p4runtime.externs import BankKey, Change, Inventory, RestoreOrder
 
 Routes = Mapping[int, PackedRoutes]
 
+_ROUTINE_WITHIN_S = 0.5
+"""Long enough for superseded routes to close, so that one write brings both the commit and the removal."""
 
-def routes_of(config: Configure, earlier: Routes) -> Routes:
-    """Return all of a config's routes. Those that were in the last one are given by generation alone."""
-    routes = (earlier[each] if isinstance(each, int) else each for each in config.routes)
-    return {each.generation: each for each in routes}
+
+@dataclass(slots=True)
+class Wanted:
+    """A node's latest config, with all its routes and commits. It is to be written at `due_s`."""
+
+    config: Configure
+    routes: Routes
+    commits: Mapping[str, tuple[int, ...]]
+    due_s: float
+
+    @classmethod
+    def after(cls, earlier: "Wanted | None", config: Configure, now_s: float) -> "Wanted":
+        last = earlier or cls(config, {}, {}, now_s)
+        due_s = min(last.due_s, now_s + _ROUTINE_WITHIN_S * config.can_wait)
+        return cls(config, patched(last.routes, config.routes), patched(last.commits, config.commits), due_s)
+
+    def begin_write(self) -> None:
+        """A later config need not hurry for this one's sake any more."""
+        self.due_s = math.inf
 
 
 class Holdings:
@@ -33,33 +53,28 @@ class Holdings:
         self._held = Inventory(config.boot, config.revision, pipeline.number, frozenset(), frozenset())
         self._commits_written = {}
 
-    def banks_to_add(self, config: Configure, routes: Routes) -> frozenset[BankKey]:
-        return _banks(self._installable(config, routes)) - self._held.banks
+    def banks_to_add(self, wanted: Wanted) -> frozenset[BankKey]:
+        return _banks(self._to_install(wanted)) - self._held.banks
 
-    def cells_to_restore(self, config: Configure, routes: Routes) -> list[RestoreOrder]:
+    def cells_to_restore(self, wanted: Wanted) -> list[RestoreOrder]:
         """Return what must reach the node ahead of the `change`."""
-        wanted = self._installable(config, routes)
-        return [
-            order
-            for new in sorted(wanted.keys() - self._held.generations)
-            for order in wanted[new].saved_cells
-        ]
+        return [order for each in self._to_install(wanted).values() for order in each.saved_cells]
 
-    def change(self, config: Configure, routes: Routes, contents: Mapping[str, bytes]) -> Change:
+    def change(self, wanted: Wanted, contents: Mapping[str, bytes]) -> Change:
         """Return the one write that is needed. `contents` has each of `banks_to_add`, by its digest."""
-        held, wanted = self._held, self._installable(config, routes)
-        banks = _banks(wanted)
-        commits = {
-            name: new for name, new in config.commits.items() if new != self._commits_written.get(name)
-        }
+        held, config, new = self._held, wanted.config, self._to_install(wanted)
+        banks = _banks(new)
+        if held.banks:
+            banks |= _banks({n: wanted.routes[n] for n in held.generations & wanted.routes.keys()})
+        commits = patch_between(self._commits_written, wanted.commits)
         return Change(
             config.boot,
             config.revision,
-            remove_generations=held.generations.difference(wanted),
+            remove_generations=held.generations.difference(wanted.routes),
             remove_banks=held.banks - banks,
             add_banks={key: contents[key.digest] for key in banks - held.banks},
-            add_routes=tuple(wanted[new].encoded for new in sorted(wanted.keys() - held.generations)),
-            commits=commits,
+            add_routes=tuple(each.encoded for each in new.values()),
+            commits={name: numbers for name, numbers in commits.items() if numbers is not None},
             forget=config.forget,
             senders=config.senders,
             invited=config.invited,
@@ -67,22 +82,24 @@ class Holdings:
             probes=config.probes,
             kept_registers=config.kept_registers,
             ports=config.ports,
+            is_urgent=config.is_urgent,
         )
 
-    def note_written(self, config: Configure, routes: Routes) -> None:
-        wanted = self._installable(config, routes)
-        self._held = Inventory(
-            config.boot, config.revision, self._held.pipeline, frozenset(wanted), _banks(wanted)
-        )
-        self._commits_written = config.commits
+    def note_written(self, wanted: Wanted, change: Change) -> None:
+        held = self._held
+        generations = (held.generations - change.remove_generations).union(self._to_install(wanted))
+        banks = (held.banks - change.remove_banks).union(change.add_banks)
+        self._held = Inventory(change.boot, change.revision, held.pipeline, generations, banks)
+        self._commits_written = wanted.commits
 
-    def _installable(self, config: Configure, routes: Routes) -> Routes:
+    def _to_install(self, wanted: Wanted) -> Routes:
         """Leave out the committed generations that the node lacks: it has missed their start."""
-        installable = {}
-        for number, each in routes.items():
-            if number in self._held.generations or number not in config.commits.get(each.deployment, ()):
-                installable[number] = each
-        return installable
+        lacking = (wanted.routes[number] for number in sorted(wanted.routes.keys() - self._held.generations))
+        return {
+            each.generation: each
+            for each in lacking
+            if each.generation not in wanted.commits.get(each.deployment, ())
+        }
 
 
 def _banks(routes: Routes) -> frozenset[BankKey]:

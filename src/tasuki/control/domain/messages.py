@@ -64,13 +64,16 @@ class Offer(_Message, frozen=True):
 
 
 class Configure(_Message, frozen=True):
-    """A `NodeConfig`. Routes that were in the last one of this assignment are given by generation alone."""
+    """A `NodeConfig`. Its `routes` and `commits` travel as patches to those of this assignment's last one.
+
+    It `can_wait` if nobody is waiting for what it changes. If it `is_urgent`, the node reports at once.
+    """
 
     node: str
     boot: str
     revision: int
-    routes: tuple[int | PackedRoutes, ...]
-    commits: Mapping[str, tuple[int, ...]]
+    routes: Mapping[int, PackedRoutes | None]
+    commits: Mapping[str, tuple[int, ...] | None]
     reprogram: Pipeline | None
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
@@ -79,6 +82,8 @@ class Configure(_Message, frozen=True):
     probes: frozenset[str] = frozenset()
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = {}
+    can_wait: bool = False
+    is_urgent: bool = True
 
 
 class Blob(_Message, frozen=True):
@@ -106,7 +111,7 @@ class Beat(_Message, frozen=True):
 
 
 class Report(_Message, frozen=True):
-    """An encoded `NodeReport`, or None if the node cannot be reached.
+    """An encoded patch to the last `NodeReport`, or None if the node cannot be reached.
 
     It `is_dead`, and not just silent, if its supervisor says that it has no process.
     """

@@ -21,7 +21,9 @@ class Client:
     displaced: bool = False
     owed_standing: bool = False
     owed_report: bool = False
+    owed_progress: bool = False
     owed_echo: bool = False
+    owed_outcome: bytes | None = None
     has_last_report: bool = False
     owed_answers: deque[bytes] = field(default_factory=lambda: deque(maxlen=256))
     wake: asyncio.Event = field(default_factory=asyncio.Event)

@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Callable
 
+from tasuki.forwarding.reports import UNAWAITED_WITHIN_S
+
 # Drops may be 5 s behind, of which a controller that falls silent takes over two. A report costs as much as
 # several wake-ups for packets, so a node that has dropped nothing keeps its counts for a few looks.
-_LOOK_EVERY_S = 0.5
+_LOOK_EVERY_S = UNAWAITED_WITHIN_S
 _MOST_LOOKS = 4
 
 
@@ -19,31 +21,46 @@ class Reporter:
     def __init__(self, count_drops: Callable[[], int], is_a_source: Callable[[], bool] = bool) -> None:
         self._is_a_source = is_a_source
         self.listener: Callable[[], None] | None = None
+        self.on_progress: Callable[[], None] | None = None
+        """Is to report only if the leader is waiting for what has changed."""
         self.last_was_read = asyncio.Event()
         self._count_drops = count_drops
-        self._drops = 0
+        self._drops = self._looks_left = 0
         self._timer: asyncio.TimerHandle | None = None
 
     def state_changed(self) -> None:
+        self.note_report()
+        if self.listener is not None:
+            self.listener()
+
+    def progressed(self) -> None:
+        """A generation has come, gone or moved on. That is reported by the next look at the latest."""
+        self.counts_changed()
+        self._looks_left = 1
+        if self.on_progress is not None:
+            self.on_progress()
+
+    def note_report(self, *, have_counts_moved: bool = False) -> None:
+        """A report is being sent, so the looks begin afresh. Counts may have moved since it was made."""
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        if self.listener is not None:
-            self.listener()
-        if self._is_a_source():
+        if have_counts_moved or self._is_a_source():
             self.counts_changed()
 
     def counts_changed(self) -> None:
         if self._timer is None:
-            self._look_later(_MOST_LOOKS)
+            self._looks_left = _MOST_LOOKS
+            self._look_later()
 
-    def _look_later(self, looks_left: int) -> None:
-        self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._look, looks_left - 1)
+    def _look_later(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._look)
 
-    def _look(self, looks_left: int) -> None:
+    def _look(self) -> None:
         drops = self._count_drops()
-        if looks_left and drops == self._drops:
-            self._look_later(looks_left)
+        self._looks_left -= 1
+        if self._looks_left and drops == self._drops:
+            self._look_later()
         else:
             self._drops = drops
             self.state_changed()

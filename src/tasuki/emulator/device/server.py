@@ -9,7 +9,7 @@ from typing import Any
 
 from finsy.proto import p4r
 from google.protobuf import any_pb2
-from grpclib.const import Handler
+from grpclib.const import Handler, Status
 from grpclib.exceptions import GRPCError
 from grpclib.server import Stream
 
@@ -18,7 +18,9 @@ from tasuki.emulator.device.arbitration import Arbiter, Client
 from tasuki.emulator.device.connections import GuardedServer
 from tasuki.emulator.device.state import Device
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
+from tasuki.forwarding import NodeReport
 from tasuki.forwarding.feeds import Fed, Feed
+from tasuki.forwarding.reports import NO_REPORT, encode_report, report_patch
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveEcho
 from tasuki.wire.listener import Listener, tcp_listener
@@ -31,6 +33,7 @@ _ENTITIES_PER_RESPONSE = 500
 _LARGEST_REQUEST_BYTES = 1 << 32
 """All that gRPC can frame, since only a trusted peer is read."""
 _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
+_APPLIED = externs.pack((Status.OK.value, ""))
 _LEAVING = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.LEAVING_URL))
 
 _Call = Stream[Any, Any]
@@ -49,6 +52,7 @@ class P4RuntimeServer:
         self._arbiter = Arbiter(self._addresses.device_id)
         self._server = GuardedServer([self], directory.tls)
         device.reporter.listener = self._owe_report
+        device.reporter.on_progress = self._owe_progress
 
     @contextlib.asynccontextmanager
     async def listening(self) -> AsyncIterator[None]:
@@ -110,14 +114,14 @@ class P4RuntimeServer:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(call, client))
                 while (request := await _next_request(call)) is not None:
-                    self._hear(client, request)
+                    self._hear(client, request, tasks)
                 speaking.cancel()
         finally:
             self._arbiter.leave(client)
             if client.has_last_report:
                 self._device.reporter.last_was_read.set()
 
-    def _hear(self, client: Client, request: p4r.StreamMessageRequest) -> None:
+    def _hear(self, client: Client, request: p4r.StreamMessageRequest, tasks: asyncio.TaskGroup) -> None:
         if request.HasField("arbitration"):
             self._check_device(request.arbitration.device_id)
             self._arbiter.bid(client, ElectionId.decode(request.arbitration.election_id))
@@ -127,10 +131,28 @@ class P4RuntimeServer:
         elif request.other.type_url == externs.FEED_URL and client is self._arbiter.primary:
             feed: Feed = externs.unpack(request.other.value, Feed)
             self._device.replicas.feed(feed, functools.partial(_owe_answer, client))
+        elif request.other.type_url == externs.CHANGE_URL:
+            tasks.create_task(self._change(client, request.other.value))
+
+    async def _change(self, client: Client, encoded: bytes) -> None:
+        """Does as a Write does. Only a client that has shown the secret can be the primary."""
+
+        def authorise() -> None:
+            if client is not self._arbiter.primary:
+                raise ForbiddenError("Only the primary controller may change this node.")
+
+        try:
+            authorise()
+            await self._device.apply(externs.unpack(encoded, externs.Change), authorise)
+        except TasukiError as error:
+            client.owed_outcome = externs.pack((service.status_of(error).value, str(error)))
+        else:
+            client.owed_outcome = _APPLIED
+        client.wake.set()
 
     async def _speak(self, call: _Call, client: Client) -> None:
         """A report is made only when it can be sent, so a slow controller gets fewer, and never old ones."""
-        report = None
+        report = NO_REPORT
         while True:
             await client.wake.wait()
             client.wake.clear()
@@ -142,17 +164,34 @@ class P4RuntimeServer:
             while client.owed_answers:
                 answer = any_pb2.Any(type_url=externs.FEED_URL, value=client.owed_answers.popleft())
                 await _send(call, p4r.StreamMessageResponse(other=answer))
-            if client.owed_report:
-                client.owed_report = client.owed_echo = False
-                last, report = report, self._device.report()
-                packed = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(report.abridged(last)))
-                await _send(call, p4r.StreamMessageResponse(other=packed))
-                if report.has_left:
-                    client.has_last_report = True
-                    await _send(call, _LEAVING)
+            if client.owed_report or client.owed_progress:
+                report = await self._report(call, client, report)
+            if client.owed_outcome:
+                outcome = any_pb2.Any(type_url=externs.CHANGE_URL, value=client.owed_outcome)
+                client.owed_outcome = None
+                await _send(call, p4r.StreamMessageResponse(other=outcome))
             if client.owed_echo:
                 client.owed_echo = False
                 await _send(call, _ECHO)
+
+    async def _report(self, call: _Call, client: Client, last: NodeReport) -> NodeReport:
+        """Sends a report, unless it can wait or says nothing new. Returns the latest on the stream."""
+        is_due, client.owed_report, client.owed_progress = client.owed_report, False, False
+        patch = report_patch(last, report := self._device.report())
+        if not self._device.is_to_report(last, patch, is_due=is_due):
+            return last
+        client.owed_echo = False
+        packed = any_pb2.Any(type_url=externs.REPORT_URL, value=encode_report(last, patch))
+        await _send(call, p4r.StreamMessageResponse(other=packed))
+        if report.has_left:
+            client.has_last_report = True
+            await _send(call, _LEAVING)
+        return report
+
+    def _owe_progress(self) -> None:
+        if primary := self._arbiter.primary:
+            primary.owed_progress = True
+            primary.wake.set()
 
     def _owe_report(self) -> None:
         if primary := self._arbiter.primary:

@@ -30,6 +30,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
 from tasuki.forwarding.epochs import of_epoch
+from tasuki.forwarding.reports import ReportPatch, is_awaited
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
@@ -68,7 +69,7 @@ class Device:
             directory,
             segments=self._runner,
             digests=lambda binding: self.tables.segments[binding.segment].engine.digests.values(),
-            on_change=self.reporter.state_changed,
+            on_change=self.reporter.progressed,
             on_traffic=self.reporter.counts_changed,
             fence_s=fence_s,
             catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
@@ -110,6 +111,15 @@ class Device:
         """Packets stand still meanwhile, so that its counts and balances agree."""
         with self.node.exclusive():
             return self._report()
+
+    def is_to_report(self, last: NodeReport, patch: ReportPatch, *, is_due: bool) -> bool:
+        """Decide on a report that has just been made. A source reports even with nothing new to say."""
+        if is_due:
+            return patch.keys() != {"sequence"} or self._is_a_source()
+        if not is_awaited(last, patch, self.routes):
+            return False
+        self.reporter.note_report(have_counts_moved=self.node.has_announced_traffic)
+        return True
 
     def is_reported_idle(self, segment: str) -> bool:
         """Say whether each report stands for a segment's counts."""
@@ -219,7 +229,10 @@ class Device:
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()
-            self.reporter.state_changed()
+            if change.is_urgent or change.sweeps:  # Only the revision shows that a sweep is done.
+                self.reporter.state_changed()
+            else:
+                self.reporter.progressed()
 
     def _drop_cleared_counts(self, commits: Mapping[str, tuple[int, ...]]) -> None:
         """Drops a segment's counts from before the epochs that run it, once one of those is committed."""

@@ -110,7 +110,7 @@ class Node:
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
         self._senders_in_force: tuple[SenderRule, ...] = ()
-        self._has_lock = self._has_announced_traffic = self._is_closed = False
+        self._has_lock = self.has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
         self._next_tick: asyncio.TimerHandle | None = None
@@ -368,7 +368,7 @@ class Node:
 
     def counts(self) -> dict[str, dict[str, int]]:
         with self.exclusive():
-            self._has_announced_traffic = False
+            self.has_announced_traffic = False
             return self._read_counts()
 
     def counts_of(self, deployment: str) -> dict[str, int]:
@@ -459,7 +459,7 @@ class Node:
 
     def _awaited_activity(self) -> int:
         """Packets wake Python only if no timer is running that will look at them anyway."""
-        awaited = 0 if self._has_announced_traffic else Upcall.MOVED
+        awaited = 0 if self.has_announced_traffic else Upcall.MOVED
         if self._machine.holds_registers and not self._next_tick:
             awaited |= Upcall.SEGMENT_RAN
         return awaited if self._next_export else awaited | GATED
@@ -508,8 +508,8 @@ class Node:
                 break
         if self._hosts:
             self._hosts.follow_deliveries()
-        if self._machine.counts_moved and not self._has_announced_traffic:
-            self._has_announced_traffic = True
+        if self._machine.counts_moved and not self.has_announced_traffic:
+            self.has_announced_traffic = True
             self._on_traffic()
             if self._hosts:
                 self._hosts.note_traffic()

@@ -495,7 +495,8 @@ class NodeMachine:
     def awaited(self) -> frozenset[str]:
         """The neighbours to probe even while idle."""
         if self._awaited is None:
-            self._awaited = self._probes.neighbours.union(*(g.awaited() for g in self._generations.values()))
+            awaited = [each.awaited() for each in self._generations.values() if each.may_await()]
+            self._awaited = self._probes.neighbours.union(*awaited)
         return self._awaited
 
     def progress(self) -> dict[int, Progress]:
@@ -570,8 +571,10 @@ class NodeMachine:
 
     def open_segments(self) -> set[str]:
         return {
-            vertex.generation.routes.bindings[action.segment].segment
-            for vertex in self._traffic.vertices.values()
+            generation.routes.bindings[action.segment].segment
+            for generation in self._generations.values()
+            if generation.runners
+            for vertex in generation.vertices
             if isinstance(action := vertex.entry.action, Run) and not vertex.closed
         }
 

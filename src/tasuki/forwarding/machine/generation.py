@@ -330,6 +330,8 @@ class Generation:
         self.admitted: Counter[str] = Counter()
         self.net_sent: Counter[str] = Counter()
         self.buffered: set[tuple[int, int]] = set()
+        self._has_streams = any(entry.watched for entry in routes.entries)
+        self._faultless = Progress(Phase.INSTALLED)
 
     @property
     def phase(self) -> Phase:
@@ -343,6 +345,8 @@ class Generation:
 
     def progress(self, has_successor: Callable[[Vertex], bool]) -> Progress:
         """The packets of an `Ingress` that `has_successor` need no leader, and are not reported."""
+        if not (self.dead or self.cut or self.restored or self.buffered):
+            return self._faultless_progress()
         places = ((self.vertices[index], group) for index, group in self.buffered)
         return Progress(
             self.phase,
@@ -355,6 +359,13 @@ class Generation:
             severed={neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             restored={each: lost for each, lost in self.restored.items() if each not in self.dead},
         )
+
+    def _faultless_progress(self) -> Progress:
+        """Gives the very same object until it changes. A spine may hold hundreds of idle generations."""
+        last, phase = self._faultless, self.phase
+        if last.phase is not phase or last.balance != self.balance or last.admitted != dict(self.admitted):
+            self._faultless = Progress(phase, balance=self.balance, admitted=dict(self.admitted))
+        return self._faultless
 
     def live_neighbours(self) -> list[str]:
         return [neighbour for neighbour in self.neighbours if neighbour not in self.dead]
@@ -416,6 +427,15 @@ class Generation:
         self.loading.pop(neighbour, None)
         self.unconfirmed.discard(neighbour)
         self.inbound[neighbour] = self.outbound[neighbour] = 0
+
+    def may_await(self) -> bool:
+        """A quick test for whether any neighbour can be `awaited`. Most generations fail it."""
+        is_closing = self.superseded or not self.open_vertices
+        return (
+            bool(is_closing or self.unbound or self.recovering or self.refused)
+            or self.is_doubted
+            or self._has_streams
+        )
 
     def awaited(self) -> Iterator[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""

@@ -10,6 +10,7 @@ import msgspec
 from finsy.proto import p4r
 from google.protobuf import any_pb2
 from grpclib.client import Stream
+from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.errors import TasukiError, UnavailableError
@@ -46,6 +47,7 @@ class NodeClient:
         )
         self._stream = self._request(service.STREAM)
         self._saying = asyncio.Lock()
+        self._outcomes: asyncio.Queue[bytes] = asyncio.Queue()
 
     @contextlib.asynccontextmanager
     async def connected(self) -> AsyncIterator[None]:
@@ -70,6 +72,8 @@ class NodeClient:
             return ElectionId.decode(response.arbitration.election_id)
         if response.other.type_url == externs.LEAVING_URL:
             raise UnavailableError(f"{self._node} is about to restart.")
+        if response.other.type_url == externs.CHANGE_URL:
+            self._outcomes.put_nowait(response.other.value)
         if response.other.type_url == externs.FEED_URL:
             return EncodedFed(response.other.value)
         return bytes(response.other.value) if response.other.type_url == externs.REPORT_URL else None
@@ -90,6 +94,14 @@ class NodeClient:
         async with self._saying:  # A long message leaves in pieces, and no other may get in between.
             with self._translated():
                 await self._stream.send_message(request)
+
+    async def write_on_stream(self, change: Change) -> None:
+        """Does as `write` does, at a fifth of the cost. One at a time, while another task calls `receive`."""
+        packed = any_pb2.Any(type_url=externs.CHANGE_URL, value=externs.pack(change))
+        await self._say(p4r.StreamMessageRequest(other=packed))
+        code, message = msgspec.msgpack.decode(await self._outcomes.get())
+        if code:
+            raise service.error_of(Status(code), message)
 
     async def write(self, change: Change) -> None:
         request = p4r.WriteRequest(

@@ -20,6 +20,8 @@ T = TypeVar("T")
 
 REPORT_URL = "tasuki/report"
 FEED_URL = "tasuki/feed"
+CHANGE_URL = "tasuki/change"
+"""A `Change`, and its outcome: a gRPC status code and a message."""
 PROBE_URL = "tasuki/probe"
 LEAVING_URL = "tasuki/leaving"
 """Follows a node's last report. The controller hangs up, and the node then knows that it has been read."""
@@ -77,6 +79,7 @@ class Change:
 
     Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
     `senders` replaces all the rules that the node had. What follows it is as in a `NodeConfig`.
+    Unless it `is_urgent`, the node may keep back what the leader is not waiting for.
     """
 
     boot: str
@@ -93,6 +96,7 @@ class Change:
     probes: frozenset[str] = frozenset()
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = field(default_factory=dict)
+    is_urgent: bool = True
 
 
 @dataclass(frozen=True, slots=True)
