@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from cachetools import LRUCache
 
 from tasuki.rollout import AdminState, Release, State, tenancy, version_key
+from tasuki.rollout.indexed import differences
 from tasuki.store import Term
 
 CACHE_BYTES = 512 << 20
@@ -17,6 +18,7 @@ class Blobs:
         self._term = term
         self._cache: LRUCache[str, bytes] = LRUCache(CACHE_BYTES, getsizeof=len)
         self._held: Counter[str] = Counter()
+        self._being_read: dict[object, State] = {}
         self._needed_at_last_sweep: set[str] | None = None
 
     async def get(self, digest: str) -> bytes:
@@ -27,9 +29,14 @@ class Blobs:
         self._remember(digest, content)
         return content
 
-    def reading(self, state: State) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def reading(self, state: State) -> Iterator[None]:
         """Keeps what `state` names, for a reader who gets one blob after another while the state moves on."""
-        return self._keeping(_named_by(state))
+        self._being_read[reader := object()] = state
+        try:
+            yield
+        finally:
+            del self._being_read[reader]
 
     @contextlib.asynccontextmanager
     async def holding(self, blobs: Mapping[str, bytes]) -> AsyncIterator[None]:
@@ -59,10 +66,18 @@ class Blobs:
     def _needed(self, state: State) -> set[str]:
         """A switch must get the pipeline that it was ordered to load, even if a release has gone since."""
         loading = (
-            node.pipeline for node in state.nodes.values() if node.admin_state is AdminState.REPROGRAMMING
+            node.pipeline
+            for node in state.nodes.out_of_service.values()
+            if node.admin_state is AdminState.REPROGRAMMING
         )
         ordered = {segment.program for pipeline in loading for segment in pipeline.segments}
-        return _named_by(state) | ordered | self._held.keys()
+        needed = _named_by(state) | ordered | self._held.keys()
+        for read in self._being_read.values():
+            needed |= _named_by_builds(filter(None, differences(state.releases, read.releases).values()))
+            needed.update(
+                *(each.blobs for each in differences(state.versions, read.versions).values() if each)
+            )
+        return needed
 
     def _forget_all_but_releases(self, state: State) -> None:
         """The requests of past versions are the bulk of the rest, and are seldom read again."""

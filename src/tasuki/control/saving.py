@@ -12,6 +12,7 @@ from tasuki.errors import TasukiError
 from tasuki.forwarding import Page
 from tasuki.rollout import CellsRead, Generation, Situation, State, custody, owner_of, packet_counts
 from tasuki.rollout.counters import CopyId, counting_copies, take_checkpoints
+from tasuki.rollout.indexed import mapped
 from tasuki.rollout.state import Arrays
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
 
@@ -59,6 +60,13 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
         else:
             return CellsRead(tuple(pages), frozenset(firsts), may_change)
     return CellsRead()
+
+
+@mapped
+def _with_unprotected_cells(generation: Generation) -> str | None:
+    """Name a generation's deployment, unless `custody.to_store` is sure to find nothing in it."""
+    has_a_lone_holder = any(len(holders) < 2 for holders in generation.routing.holders.values())
+    return generation.deployment if has_a_lone_holder or generation.keepers else None
 
 
 class Checkpoints:
@@ -111,7 +119,8 @@ class Checkpoints:
             while True:
                 await asyncio.sleep(_LOOK_FOR_LONE_OWNERS_EVERY_S)
                 situation, earlier, storing = self._situation(), storing, {}
-                for current in filter(None, map(situation.state.current, situation.state.deployments)):
+                names = sorted(set(_with_unprotected_cells(situation.state.generations).values()))
+                for current in filter(None, map(situation.state.current, names)):
                     if not (lone := custody.to_store(situation, current)):
                         continue
                     task = earlier.get(current.number)

@@ -12,10 +12,10 @@ from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
 from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, SHED_EXCESS
 from tasuki.rollout.counters import retire_pipeline
-from tasuki.rollout.indexed import differences
+from tasuki.rollout.indexed import differences, inverted, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Event, Generation, State, Tally, Totals
+from tasuki.rollout.state import Event, Generation, State, Tally
 from tasuki.rollout.totals import add_to_totals, is_kept
 
 _OUTSIDE_THE_ROUTES = ("fabric_overload", "endpoint_overload", "host_unreachable", OVER_RATE, UNREAD)
@@ -212,6 +212,20 @@ def retire_node(state: State, node: str, now_s: float) -> None:
         add_to_totals(state, deployment, counts=counts)
 
 
+@inverted
+def _counts_by_deployment(tally: Tally) -> Mapping[str, Mapping[str, int]]:
+    return tally.counts
+
+
+@mapped
+def _added_up(by_node: Mapping[str, Mapping[str, int]]) -> Mapping[str, int]:
+    total: dict[str, int] = {}
+    for by_reason in by_node.values():
+        for reason, packets in by_reason.items():
+            total[reason] = total.get(reason, 0) + packets
+    return total
+
+
 def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict[str, Counter[str]]:
     """Add up each deployment's packets since its first version: entered, delivered, and dropped by reason.
 
@@ -219,15 +233,11 @@ def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict
     NO_DEPLOYMENT. The generations' `losses` count too, whether or not the planner has stored them yet.
     """
     losses = losses or {}
-    counts = {}
+    counts, tallied = {}, _added_up(_counts_by_deployment(state.tallies))
     for name in (*state.deployments, NO_DEPLOYMENT):
-        counts[name] = Counter(state.totals.get(name, Totals()).counts)
-
-    for tally in state.tallies.values():
-        for name, by_reason in tally.counts.items():
-            if (total := counts.get(name)) is not None:
-                for reason, packets in by_reason.items():
-                    total[reason] += packets
+        counts[name] = Counter(tallied.get(name))
+        if totals := state.totals.get(name):
+            counts[name].update(totals.counts)
 
     for generation in state.generations.values():
         if lost := max(generation.lost, losses.get(generation.number, 0)):

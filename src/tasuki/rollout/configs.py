@@ -13,44 +13,86 @@ from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive, differences, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.plans import unsettled_deployments
-from tasuki.rollout.state import Generation, Release, Stage, State
+from tasuki.rollout.state import Generation, Generations, Release, Stage, State
 
 
-def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
-    """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
-    shares: dict[str, list[NodeRoutes]] = {name: [] for name in nodes if state.node(name).boot}
-    invited_by: dict[str, list[str]] = defaultdict(list)
-    for generation in state.generations.on(*shares):
-        release = state.release(generation.release)
-        for name in shares.keys() & generation.routing.entries.keys():
-            if name in generation.invited:
-                invited_by[name].append(generation.deployment)
-            elif release and (name in fabric.endpoints or _stays_on(state, release, generation, name)):
-                known = _known_shares(release, generation)
-                if name not in known:
-                    known[name] = _share(fabric, state, release, generation, name)
-                shares[name].append(_with_saved_cells(state, generation, name, known[name]))
-    commits = _commits(state.generations.by_deployment)
-    configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
-    starting = [each.id for each in unsettled_deployments(state) if each.lacks_routes]
-    for name, routes in shares.items():
-        node = state.node(name)
-        deployments = [share.deployment for share in routes] + invited_by[name]
-        configs[name] = NodeConfig(
-            boot=node.boot,
-            revision=state.serial,
-            routes=tuple(routes),
-            commits={deployment: commits[deployment] for deployment in deployments},
-            reprogram=node.pipeline if node.admin_state is AdminState.REPROGRAMMING else None,
-            forget=state.tallies[name].deleted if name in state.tallies else (),
-            senders=senders if name in fabric.endpoints else (),
-            invited=_invited(state, deployments),
-            sweeps=node.sweeps,
-            probes=node.probes,
-            kept_registers=frozenset(kept.get(name, ())),
-            ports=_served_ports(state, name, starting + deployments) if name in fabric.endpoints else {},
+class NodeConfigs:
+    """Keeps each node's shares from one state to the next, since a spine may have hundreds."""
+
+    def __init__(self, fabric: Fabric) -> None:
+        self._fabric = fabric
+        self._generations = Generations()
+        self._shares: dict[str, dict[int, NodeRoutes]] = defaultdict(dict)
+
+    def of(self, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
+        """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
+        self._forget_outdated_shares(state)
+        all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
+        configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
+        starting = [each.id for each in unsettled_deployments(state) if each.lacks_routes]
+        for name in nodes:
+            if not (node := state.node(name)).boot:
+                continue
+            routes, is_endpoint = self._routes(state, name), name in self._fabric.endpoints
+            deployments = [share.deployment for share in routes]
+            deployments += [each.deployment for _, each in sorted(inviting.items()) if name in each.invited]
+            commits = {deployment: all_commits[deployment] for deployment in deployments}
+            configs[name] = NodeConfig(
+                boot=node.boot,
+                revision=state.serial,
+                routes=routes,
+                commits=commits,
+                reprogram=node.pipeline if node.admin_state is AdminState.REPROGRAMMING else None,
+                forget=state.tallies[name].deleted if name in state.tallies else (),
+                senders=senders if is_endpoint else (),
+                invited={n: each.invited for n, each in inviting.items() if each.deployment in commits},
+                sweeps=node.sweeps,
+                probes=node.probes,
+                kept_registers=frozenset(kept.get(name, ())),
+                ports=_served_ports(state, name, starting + deployments) if is_endpoint else {},
+            )
+        return configs
+
+    def _forget_outdated_shares(self, state: State) -> None:
+        """A share outlasts its commit as it is, since no node installs a committed generation."""
+        for number, new in differences(self._generations, state.generations).items():
+            old = self._generations.get(number)
+            if old and not (new and new.stage is Stage.COMMITTED and _is_on_all_its_nodes(new)):
+                for node in old.routing.entries:
+                    self._shares[node].pop(number, None)
+        self._generations = state.generations.snapshot
+
+    def _routes(self, state: State, node: str) -> tuple[NodeRoutes, ...]:
+        known, numbers = self._shares[node], sorted(state.generations.entries_by_node.get(node, ()))
+        shares = filter(
+            None, [known.get(n) or self._work_out(state, state.generations[n], node) for n in numbers]
         )
-    return configs
+        if not state.saved_cells:
+            return tuple(shares)
+        return tuple(
+            _with_saved_cells(state, state.generations[each.generation], node, each) for each in shares
+        )
+
+    def _work_out(self, state: State, generation: Generation, node: str) -> NodeRoutes | None:
+        release = state.release(generation.release)
+        if release is None or node in generation.invited:
+            return None
+        if node not in self._fabric.endpoints and not _stays_on(state, release, generation, node):
+            return None
+        share = _share(self._fabric, state, release, generation, node)
+        if _is_on_all_its_nodes(generation):
+            self._shares[node][generation.number] = share
+        return share
+
+
+def _is_on_all_its_nodes(generation: Generation) -> bool:
+    """Invited endpoints aside."""
+    return generation.stage is not Stage.CLOSED and not generation.fenced
+
+
+@mapped
+def _inviting(generation: Generation) -> Generation | None:
+    return generation if generation.invited else None
 
 
 @mapped
@@ -93,16 +135,6 @@ def _stays_on(state: State, release: Release, generation: Generation, switch: st
 
 def _runs_segments(generation: Generation, switch: str) -> bool:
     return any(isinstance(entry.action, Run) for entry in generation.routing.entries.get(switch, ()))
-
-
-def _invited(state: State, deployments: Iterable[str]) -> dict[int, frozenset[str]]:
-    """Return the invited endpoints of each of these deployments' generations that has any."""
-    invited = {}
-    for deployment in deployments:
-        for generation in state.generations_of(deployment):
-            if generation.invited:
-                invited[generation.number] = generation.invited
-    return invited
 
 
 def changed_nodes(before: State, after: State) -> set[str]:
@@ -151,12 +183,6 @@ def _sender_rules(state: State) -> tuple[SenderRule, ...]:
         if tenant.senders is not None:
             rules.append(SenderRule(tenant.vni_ranges, tenant.senders))
     return tuple(rules)
-
-
-@cached_while_alive
-def _known_shares(_release: Release, _generation: Generation) -> dict[str, NodeRoutes]:
-    """Give a place to keep each node's part, since most outlast any change of that node's config."""
-    return {}
 
 
 def _with_saved_cells(state: State, generation: Generation, node: str, share: NodeRoutes) -> NodeRoutes:

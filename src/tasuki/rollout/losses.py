@@ -18,7 +18,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 from tasuki.forwarding import Phase
-from tasuki.rollout.indexed import cached_while_alive, difference
+from tasuki.rollout.indexed import cached_while_alive, difference, differences, inverted
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Elsewhere, Generation, Stage, State
@@ -244,10 +244,15 @@ def _has_joined(situation: Situation, endpoint: str, generation: Generation) -> 
     return False if is_known else None
 
 
+@inverted
+def _copiers(generation: Generation) -> Mapping[str, bool]:
+    return dict.fromkeys(generation.routing.copiers, True)
+
+
 def date_reports(situation: Situation, before: State, reporters: Iterable[str]) -> None:
     """Note beside an endpoint's or a copier's new report what the others had said, in case it is its last."""
     state, reports = situation.state, situation.observed.reports
-    copiers = set[str]().union(*(each.routing.copiers for each in state.generations.values()))
+    copiers = _copiers(state.generations)
     for source in reporters:
         if source not in situation.fabric.endpoints and source not in copiers:
             continue
@@ -274,18 +279,35 @@ def _at_last_report(state: State, generation: Generation, endpoint: str) -> Else
     return state.tallies[endpoint].elsewhere.get(generation.number, Elsewhere())
 
 
+_last_suspects: tuple[Mapping[int, Generation], Mapping[int, frozenset[str]], frozenset[int]]
+_last_suspects = {}, {}, frozenset()
+
+
+def _suspects(situation: Situation) -> list[Generation]:
+    """List the committed generations with a carrying node that is not faultless. Only they can be hit."""
+    global _last_suspects
+    old_generations, old_faultless, suspects = _last_suspects
+    generations, observed = situation.state.generations.snapshot, situation.observed
+    changed = differences(old_generations, generations).keys() | differences(
+        old_faultless, observed.faultless
+    )
+    committed = (
+        generations[n] for n in changed if n in generations and generations[n].stage is Stage.COMMITTED
+    )
+    suspects = (suspects - changed).union(
+        each.number for each in committed if not each.routing.carrying <= observed.faultless_on(each.number)
+    )
+    _last_suspects = generations, observed.faultless, suspects
+    return [generations[number] for number in sorted(suspects)]
+
+
 class Damage:
     """The generations that are hit and still open, at one instant. The planner has seen those in `tried`."""
 
     def __init__(self, situation: Situation, tried: Container[int] = ()) -> None:
         self._situation = situation
         self._tried = tried
-        self._hit = []
-        faultless, nobody = situation.observed.faultless, frozenset[str]()
-        for number, generation in situation.state.generations.items():
-            is_suspect = not generation.routing.carrying <= faultless.get(number, nobody)
-            if is_suspect and generation.stage is Stage.COMMITTED and is_hit(situation, generation):
-                self._hit.append(generation)
+        self._hit = [each for each in _suspects(situation) if is_hit(situation, each)]
         self.hit = frozenset(generation.number for generation in self._hit)
 
     def known_losses(self) -> dict[int, int]:

@@ -24,7 +24,7 @@ from tasuki.forwarding import NodeConfig
 from tasuki.place import Network, Routing
 from tasuki.rollout import accounts, forecast, planner, stopping
 from tasuki.rollout.admission import Admission, Submission
-from tasuki.rollout.configs import changed_nodes, node_configs
+from tasuki.rollout.configs import NodeConfigs, changed_nodes
 from tasuki.rollout.hardware import trial
 from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
 from tasuki.rollout.losses import Damage
@@ -244,6 +244,7 @@ class Reconciler:
         self._situation = Situation(network, state, self._observed, now_s, policy, self._memory)
         self._admission = Admission(self.situation, splitters)
         self._upkeep = Upkeep(self.situation, self._admission, splitters, epoch)
+        self._configs = NodeConfigs(network.fabric)
         self._outputs: list[Output] = []
         self._logged_faults: set[tuple[str | None, str]] = set()
 
@@ -630,7 +631,7 @@ class Reconciler:
             nodes = changed_nodes(before, self.state) if self._has_told_all else fabric.neighbours
             self._has_told_all = True
             if nodes:
-                configs = node_configs(fabric, self.state, sorted(nodes))
+                configs = self._configs.of(self.state, sorted(nodes))
                 self._outputs.append(Send(configs, is_urgent=bool(self._observed.troubled)))
         else:
             self._has_told_all = False

@@ -128,7 +128,7 @@ class Observer:
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
-        self._faultless: dict[int, frozenset[str]] = {}
+        self._faultless = IndexedTable[int, frozenset[str]]()
         self._ailing: set[str] = set()
         self._troubles: dict[str, set[int]] = {}
         self._troubled_since_s: dict[int, float] = {}
@@ -159,7 +159,7 @@ class Observer:
                 mishaps=self._mishaps,
                 arrivals=self._forgotten_senders + len(self._senders),
                 senders=(self._forgotten_senders, self._senders),
-                faultless=dict(self._faultless),
+                faultless=self._faultless.snapshot,
                 troubled=frozenset[int]().union(*self._troubles.values()),
                 troubled_since_s=self._troubled_since_s,
                 held_up_since_s=self._held_up_since_s,
@@ -216,9 +216,7 @@ class Observer:
         for number, each in changed.items():
             is_faultless = each is not None and not (each.cut or each.took_over or each.lacking)
             if is_faultless != (node in self._faultless.get(number, _NOBODY)):
-                self._faultless[number] = self._faultless.get(number, _NOBODY) ^ {node}
-                if not self._faultless[number]:
-                    del self._faultless[number]
+                self._faultless.put(number, self._faultless.get(number, _NOBODY) ^ {node} or None)
         if report and (node in self._ailing or any(map(_is_ailing, filter(None, changed.values())))):
             self._ailing.discard(node)
             if any(map(_is_ailing, report.generations.values())):

@@ -10,18 +10,22 @@ a write that is still on its way, or come from a leader that has been deposed.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
 from tasuki.rollout import Generation, Situation, Stage, buffers_begun_packets
+from tasuki.rollout.indexed import differences
+from tasuki.rollout.plans import Plan, plans_of
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
 from tasuki.writes.log import Log
 from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0
+_LOOK_AT_ALL_EVERY_S = 0.2
+"""For retries, garbage and compaction."""
 _AGE_MARGIN_S = 3.0
 """A repeat's age is rounded, and does not count its way here."""
 HISTORY_S = 30.0
@@ -114,8 +118,11 @@ class Writer:
         self._deleted: deque[tuple[float, DeploymentWrites]] = deque()
         """The receipts of deployments that are gone, and since when. They are kept as long as any."""
         self._owners: dict[int, DeploymentWrites] = {}
-        self._followed: dict[str, object] = {}
-        self._plans: object = None
+        self._plans: Mapping[str, Plan] = {}
+        self._changing: dict[str, None] = {}
+        """The deployments with a pending or a superseded generation."""
+        self._seen_news: int | None = None
+        self._looked_at_all_s = -math.inf
         self._compacting: Compact | None = None
         self._outputs: list[Output] = []
         self.follow(situation)
@@ -128,7 +135,9 @@ class Writer:
     @property
     def lagging(self) -> frozenset[int]:
         """The pending generations that must not be committed yet. None enters this set but at its birth."""
-        return frozenset(number for each in self._deployments.values() for number in each.feeding.lagging)
+        return frozenset(
+            number for name in self._changing for number in self._deployments[name].feeding.lagging
+        )
 
     @property
     def failing(self) -> frozenset[str]:
@@ -165,14 +174,11 @@ class Writer:
     def follow(self, situation: Situation) -> None:
         """Take in the state and the reports. Call it before any node hears of that state, and often."""
         self._situation, state = situation, situation.state
-        plans = state.deployments.stamp, state.releases.stamp, state.generations.stamp
-        if plans != self._plans:
-            self._plans = plans
-            self._follow_plans(situation)
+        changed = self._follow_plans(situation)
         while self._deleted and abs(situation.now_s - self._deleted[0][0]) > self._history_s:
             self._to_delete.update(dict.fromkeys(self._deleted.popleft()[1].receipt_keys()))
-        for name, writes in self._deployments.items():
-            generations = state.generations.by_deployment.get(name, [])
+        for name in self._to_look_at(situation, changed):
+            writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
             if len(generations) > 1:  # The reports matter only while there is a superseded generation.
                 writes.follow(situation, state.deployments[name], generations)
             if writes.has_garbage:
@@ -184,25 +190,41 @@ class Writer:
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
 
-    def _follow_plans(self, situation: Situation) -> None:
-        state = situation.state
-        for name in self._deployments.keys() - state.deployments.keys():
+    def _to_look_at(self, situation: Situation, changed: list[str]) -> Iterable[str]:
+        """Name the deployments that a change or a report may concern, and all of them now and then."""
+        seen_news, self._seen_news = self._seen_news, situation.observed.news
+        if not 0 <= situation.now_s - self._looked_at_all_s < _LOOK_AT_ALL_EVERY_S:
+            self._looked_at_all_s = situation.now_s
+            return self._deployments
+        if seen_news == self._seen_news:
+            return changed
+        waiting = filter(self._deployments.__contains__, self._not_live)
+        return dict.fromkeys((*changed, *self._changing, *waiting))
+
+    def _follow_plans(self, situation: Situation) -> list[str]:
+        """Take in each deployment's releases and generations. Returns the deployments whose have changed."""
+        earlier, self._plans, changed = self._plans, plans_of(situation.state), []
+        for name in self._deployments.keys() - self._plans.keys() if earlier is not self._plans else ():
             gone = self._deployments.pop(name)
             self._to_delete.update(dict.fromkeys(set(gone.all_keys()) - gone.receipt_keys()))
             self._deleted.append((situation.now_s, gone.without_entries()))
             self._to_feed[name] = None
-            self._followed.pop(name, None)
-        self._owners = {}
-        for name, deployment in state.deployments.items():
+        for name, plan in sorted(differences(earlier, self._plans).items()):
+            self._changing.pop(name, None)
+            for generation in earlier[name].generations if name in earlier else ():
+                self._owners.pop(generation.number, None)
+            if plan is None:
+                continue
             if name not in self._deployments:
                 self._deployments[name] = DeploymentWrites(name, log.Stored())
-            writes, generations = self._deployments[name], state.generations_of(name)
-            plans = deployment, generations, state.releases_of(deployment)
-            if plans != self._followed.get(name):
-                writes.follow(situation, deployment, generations)
-                self._followed[name] = plans
-            for generation in generations:
-                self._owners[generation.number] = writes
+            writes = self._deployments[name]
+            if plan != earlier.get(name):
+                writes.follow(situation, plan.deployment, list(plan.generations))
+                changed.append(name)
+            self._owners.update((generation.number, writes) for generation in plan.generations)
+            if [generation.stage for generation in plan.generations] != [Stage.COMMITTED]:
+                self._changing[name] = None
+        return changed
 
     def wait(self, ticket: int, deployment: str, *, live: int, where_reachable: bool = False) -> None:
         """Have a ticket answered once all that is decided by now is durable, and revision `live` is live.

@@ -9,7 +9,7 @@ from tasuki.emulator.device import compiling
 from tasuki.emulator.device.worker import Loader
 from tasuki.forwarding import Phase, Pipeline, Run
 from tasuki.rollout import generations, intent
-from tasuki.rollout.configs import node_configs
+from tasuki.rollout.configs import NodeConfigs
 from tasuki.rollout.routes import MOST_BYTECODE_PPS
 from tasuki.rollout.state import Wait
 from tests.control.domain.rig import NODES, bank, line_routes, nodes_in_this_process, segment
@@ -56,7 +56,7 @@ def pending_routes_wait(scene):
     scene.until(lambda: scene.leader.state.pending(scene.deployment("a").id))
     state = scene.leader.state
     pending = state.pending(scene.deployment("a").id)
-    configs = node_configs(scene.fabric, state, pending.routing.entries).values()
+    configs = NodeConfigs(scene.fabric).of(state, pending.routing.entries).values()
     shares = [routes for config in configs for routes in config.routes if routes.generation == pending.number]
     scene.settle()
     return any(routes.awaits_machine_code for routes in shares)
