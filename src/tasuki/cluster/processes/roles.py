@@ -4,6 +4,7 @@ Nodes are forks of the fork server. Controllers and orchestrators run this modul
 that the nodes carry none of their imports.
 """
 
+import importlib
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -29,6 +30,7 @@ class NodeRunner:
             return
         from tasuki.emulator import run_endpoint, run_switch
 
+        importlib.import_module("tasuki.emulator.engine.jit.backend")  # or each compiler would, for 30 ms
         blueprint = Blueprint.read(self._state.blueprint_file)
         fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
         _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node

@@ -29,7 +29,7 @@ log = structlog.get_logger()
 
 
 class BackgroundCompiler:
-    """LLVM is loaded in a fork of its own, so that it neither stays in the switch nor holds up a bank."""
+    """LLVM runs in a fork of its own, so that it neither grows the switch nor holds up a bank."""
 
     def __init__(self, cache: engine.CodeCache) -> None:
         self._cache = cache
@@ -40,6 +40,7 @@ class BackgroundCompiler:
 
     def start(self, segments: Mapping[str, engine.RunningSegment]) -> None:
         """Returns at once. Segments of an earlier call that have not been begun are given up."""
+        segments = {name: each for name, each in segments.items() if not each.machine_code.installed}
         self._wanted, self._unfinished, self._started_at = segments, set(segments), time.monotonic()
         if segments:
             threading.Thread(target=self._compile_all, args=(segments, self._unfinished), daemon=True).start()

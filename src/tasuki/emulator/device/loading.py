@@ -4,6 +4,7 @@ It takes nobody's word for a cost. The caches last only as long as the loader.
 """
 
 import functools
+import weakref
 from collections.abc import Mapping
 
 from tasuki import p4
@@ -16,12 +17,15 @@ from tasuki.forwarding import Pipeline
 # A loader that is never idle for long must not keep all that it ever saw.
 _MOST_PROGRAMS = 32
 
+held_images: weakref.WeakValueDictionary[bytes, engine.SegmentImage] = weakref.WeakValueDictionary()
+"""By program, what the switch runs. A loader is born with these, and need not compile them again."""
+
 _program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_segment)
 
 
 @functools.lru_cache(_MOST_PROGRAMS)
 def _compiler(program: bytes) -> engine.Compiler:
-    return engine.Compiler(_program(program))
+    return engine.Compiler(_program(program), held_images.get(program))
 
 
 def stages_used(

@@ -32,11 +32,15 @@ class HeldBank:
 
 @dataclass(frozen=True, slots=True)
 class FittingPipeline:
-    """One that has passed the switch's checks. `programs` are by segment."""
+    """One that has passed the switch's checks. `programs` are by segment.
+
+    Those that the switch has compiled for its last pipeline are `restarted` from the same code.
+    """
 
     pipeline: Pipeline
     programs: Mapping[str, bytes]
     stages: tuple[StageUse, ...]
+    restarted: Mapping[str, engine.RunningSegment]
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,14 +102,18 @@ def check_pipeline(config: DeviceConfig, model: SwitchModel, held: Tables, loade
             raise InputError(f"The pipeline has segment {segment.id} twice.")
         programs[segment.id] = known.get(segment.program) or _brought_program(segment.program, config)
     stages = loader.run(loading.stages_used, config.pipeline, programs, model) if programs else ()
-    return FittingPipeline(config.pipeline, programs, stages)
+    staying = (name for name, each in held.segments.items() if programs.get(name) == each.program)
+    restarted = {name: held.segments[name].engine.restarted() for name in staying}
+    return FittingPipeline(config.pipeline, programs, stages, restarted)
 
 
 def compile_pipeline(fitting: FittingPipeline, loader: Loader) -> Tables:
-    segments = {
-        name: HeldSegment(program, engine.RunningSegment(loader.run(loading.segment_image, program)))
-        for name, program in fitting.programs.items()
-    }
+    segments = {}
+    for name, program in fitting.programs.items():
+        running = fitting.restarted.get(name) or engine.RunningSegment(
+            loader.run(loading.segment_image, program)
+        )
+        segments[name], loading.held_images[program] = HeldSegment(program, running), running.image
     return Tables(fitting.pipeline, fitting.stages, segments)
 
 

@@ -94,7 +94,7 @@ def _result(port: int, frame: bytes, carried_bytes: int) -> Result:
     return Result(None, b"", 0) if port == NO_PORT else Result(port, frame, carried_bytes)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class SegmentImage:
     """All that it takes to run a program, without the program. `direct` names each table's counter."""
 
@@ -116,13 +116,20 @@ class BankImage:
 
 
 class Compiler:
-    """Makes the images of one program. They can be sent to another process."""
+    """Makes the images of one program. They can be sent to another process.
 
-    def __init__(self, program: Program, *, is_on_trial: bool = False) -> None:
-        compiled, formats = compile_program(program, is_on_trial=is_on_trial)
+    Given the `image` that the program has been compiled to before, it makes only those of banks.
+    """
+
+    def __init__(
+        self, program: Program, image: SegmentImage | None = None, *, is_on_trial: bool = False
+    ) -> None:
         self._tables = program.tables()
-        direct = {f.name: str(self._tables[f.name].direct_counter) for f in formats if f.has_counter}
-        self.image = SegmentImage(compiled, program.arrays, direct, formats)
+        if image is None:
+            compiled, formats = compile_program(program, is_on_trial=is_on_trial)
+            direct = {f.name: str(self._tables[f.name].direct_counter) for f in formats if f.has_counter}
+            image = SegmentImage(compiled, program.arrays, direct, formats)
+        self.image = image
 
     def bank_image(self, entries: Entries) -> BankImage:
         presets = {name: presets_of(values) for name, values in entries.presets.items()}
@@ -137,14 +144,18 @@ class RunningSegment:
     Its runners execute bytecode until `machine_code` is installed, which any thread may do at any time.
     """
 
-    def __init__(self, image: SegmentImage) -> None:
+    def __init__(self, image: SegmentImage, machine_code: MachineCode | None = None) -> None:
         self.image = image
-        self.machine_code = MachineCode()
+        self.machine_code = machine_code or MachineCode()
         self._own_cells = self.new_cells()
         # These two are by the name that a counter has in an epoch.
         self._counters: dict[str, Counters] = {}
         self._direct: dict[str, DirectCounter] = {}
         self.digests = {name: DigestRing(widths) for name, widths in image.compiled.digest_widths.items()}
+
+    def restarted(self) -> "RunningSegment":
+        """Returns a segment with the same code, and no cells, counts or digests."""
+        return RunningSegment(self.image, self.machine_code)
 
     def new_cells(self) -> dict[str, Cells]:
         """Returns empty cells for each of its register arrays."""

@@ -22,7 +22,7 @@ from tasuki.emulator.engine.jit.translate import translate
 _SEAL_BYTES = 32
 _MOST_BYTES = 256 << 20
 _CORES_PER_COMPILER = 4
-_TURN_POLL_S = 0.05
+_TURN_POLL_S = 0.02
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,7 +31,7 @@ class CodeCache:
     secret: bytes = field(repr=False)
 
     def machine_code(self, compiled: Compiled) -> bytes:
-        """Returns the code for this bytecode. On a miss it loads LLVM, so call it in a short-lived process.
+        """Returns the code for this bytecode. On a miss it runs LLVM, so call it in a short-lived process.
 
         Of processes that want the same code at once, one compiles and the others wait for it.
         """
@@ -91,7 +91,7 @@ def _wait_for_entry(locks: BinaryIO, name: str) -> None:
 
 
 def _wait_for_turn(locks: BinaryIO) -> None:
-    """Waits to be one of the few that compile at once, or else a whole fabric would load LLVM together."""
+    """Waits to be one of the few that compile at once, or else a whole fabric would run LLVM together."""
     while True:
         for turn in range(_compilers()):
             with contextlib.suppress(BlockingIOError):
