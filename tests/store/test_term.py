@@ -9,7 +9,7 @@ from itertools import pairwise
 
 import pytest
 
-from tasuki.control.orchestrator import refuses_connections
+from tasuki.control.orchestrator import is_dead_or_cut_off
 from tasuki.digests import digest
 from tasuki.errors import DamagedError, DeposedError, NotFoundError, UnavailableError
 from tasuki.store import (
@@ -53,7 +53,7 @@ async def ledger_of(store):
 async def test_a_restore_that_died_with_the_lead_is_succeeded(store):
     abandoned = await bid(store, None, "restore", "", timing=SILENT)
     timing = Timing(poll_s=0.01, silence_s=0.2, silence_when_gone_s=0)
-    term = await campaign(store, "a", "127.0.0.1:1", timing=timing, is_gone=refuses_connections)
+    term = await campaign(store, "a", "127.0.0.1:1", timing=timing, is_gone=is_dead_or_cut_off)
     assert term.epoch == abandoned.epoch + 1
     await asyncio.gather(term.resign(), abandoned.resign())
 

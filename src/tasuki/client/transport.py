@@ -16,7 +16,9 @@ import uuid
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
+from typing import Any, TypeVar
 
 import httpx
 import pydantic
@@ -24,6 +26,8 @@ import pydantic
 from tasuki import api, errors
 from tasuki.wire.peers import StrangerError
 from tasuki.wire.plain_http import checking_listeners
+
+Outcome = TypeVar("Outcome")
 
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
@@ -178,25 +182,24 @@ class Transport:
         others = [origin for origin in self._origins if origin != awaited]
         if not others:
             return self._http.send(request, stream=stream)
-        answer = self._begin(request, stream=stream)
+        answer = _in_a_thread(partial(self._http.send, request, stream=stream))
         while not wait([answer], LOOK_AROUND_EVERY_S).done:
-            for origin in () if self._leads(awaited) else others:
-                if not answer.done() and self._leads(origin) and not answer.done():
-                    raise _SupersededError(origin)
+            self._look_for_a_successor(answer, awaited, others)
         return answer.result()
 
-    def _begin(self, request: httpx.Request, *, stream: bool) -> Future[httpx.Response]:
-        """Send it in a thread that nobody need wait for."""
-        answer: Future[httpx.Response] = Future()
-
-        def send() -> None:
-            try:
-                answer.set_result(self._http.send(request, stream=stream))
-            except Exception as error:
-                answer.set_exception(error)
-
-        threading.Thread(target=send, daemon=True).start()
-        return answer
+    def _look_for_a_successor(self, answer: Future[Any], awaited: httpx.URL, others: list[httpx.URL]) -> None:
+        """Ask the others until the awaited one says that it leads. No silent machine delays any question."""
+        asked = {awaited: _in_a_thread(partial(self._leads, awaited))}
+        while not wait([answer], RETRY_AFTER_S).done:
+            for origin in (awaited, *others):
+                if origin in asked and not asked[origin].done():
+                    continue
+                if origin not in asked or not asked[origin].result():
+                    asked[origin] = _in_a_thread(partial(self._leads, origin))
+                elif origin == awaited or answer.done():
+                    return
+                else:
+                    raise _SupersededError(origin)
 
     def _leads(self, origin: httpx.URL) -> bool:
         try:
@@ -217,6 +220,20 @@ def _in_pieces(body: bytes, on_progress: Callable[[int, int], object]) -> Iterat
     for start in range(0, len(body), _PIECE_BYTES):
         yield body[start : start + _PIECE_BYTES]
         on_progress(min(start + _PIECE_BYTES, len(body)), len(body))
+
+
+def _in_a_thread(work: Callable[[], Outcome]) -> Future[Outcome]:
+    """Begin the work in a thread that nobody need wait for."""
+    outcome: Future[Outcome] = Future()
+
+    def run() -> None:
+        try:
+            outcome.set_result(work())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return outcome
 
 
 def _keepalive() -> list[tuple[int, int, int]]:

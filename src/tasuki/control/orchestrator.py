@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import gc
 import sys
 from collections.abc import Callable, Collection
@@ -32,7 +33,7 @@ from tasuki.store.election import DEFAULT_TIMING
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
-PROBE_TIMEOUT_S = 0.1
+LOST_MACHINE_AFTER_S = 1.2  # A lost SYN is sent again after 1 s.
 CUT_OFF_AFTER_S = 0.3
 LOOK_FOR_CONTROLLERS_S = 1.0
 
@@ -81,7 +82,8 @@ async def _run(settings: OrchestratorSettings) -> None:
     async def is_gone(leader: str) -> bool:
         """This is asked only of a leader that is silent, whose machine may have had a controller too."""
         roll_call.begin()
-        return await refuses_connections(leader)
+        solvers.workers.start_routers()
+        return await is_dead_or_cut_off(leader)
 
     async def can_relieve() -> bool:
         return await solvers.workers.can_be_started() and await reaches_a_controller(settings.directory)
@@ -128,13 +130,14 @@ async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, abse
         await term.resign()
 
 
-async def refuses_connections(address: str) -> bool:
-    """Say whether nothing listens there. A paused process still does, and a dead machine does not answer."""
+async def is_dead_or_cut_off(address: str) -> bool:
+    """Say whether no connection can be made. A kernel takes one even for a paused or busy process."""
     try:
-        async with asyncio.timeout(PROBE_TIMEOUT_S):
+        async with asyncio.timeout(LOST_MACHINE_AFTER_S):
             _, connection = await asyncio.open_connection(*host_and_port(address))
     except OSError as error:
-        return isinstance(error, ConnectionRefusedError)
+        is_unreachable = error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH)
+        return is_unreachable or isinstance(error, ConnectionRefusedError | TimeoutError)
     connection.close()
     return False
 

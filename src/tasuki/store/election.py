@@ -2,7 +2,7 @@
 
 A leader writes several times a second. The others poll, and bid once the head has stood still for a
 while. A bid swaps the very value that stood still, so it fails if the leader has written since.
-The while is short if the leader's machine says that its process is gone.
+The while is short if the leader's machine says that its process is gone, or does not answer at all.
 
 A leader that reaches no controller, or can start no solver, writes on but asks for relief. Another then bids
 if it can do both. So the lead goes where it is of use, and stays put while nobody could do better.
@@ -33,7 +33,7 @@ class Timing:
     silence_s: float = 3.5
     """A leader that writes nothing for this long, while the store answers others, is replaced."""
     silence_when_gone_s: float = 0.3
-    """The same, for one that is known to have died. Its silence is still awaited, since that may be wrong."""
+    """The same, for one that seems dead or cut off. Its silence is still awaited, since that may be wrong."""
     relief_after_s: float = 2.0
     """A leader that asks for relief gets this long to recover, once another finds that it could take over."""
     give_up_s: float = 10.0
@@ -43,7 +43,7 @@ class Timing:
 DEFAULT_TIMING = Timing()
 
 IsGone = Callable[[str], Awaitable[bool]]
-"""Says whether the process at an address is known to have died."""
+"""Says whether the process at an address has died, or its machine is out of reach."""
 CanRelieve = Callable[[], Awaitable[bool]]
 """Says whether this process could do the work of a leader that asks for relief."""
 
