@@ -33,7 +33,7 @@ async def test_a_history_takes_little_more_room_than_one_request(store, term):
     for number, request in requests.items():
         async with blobs.holding({digest(request): request}):
             state.versions[version_key("d", number)] = Version("d", number, digest(request), "", 0, 0)
-            state.versions.pop(version_key("d", number - 10), None)
+            state.versions.put(version_key("d", number - 10), None)
         await blobs.sweep(lambda: state)
     assert sum(map(len, (await store.scan(KeyRange.under("blobs/"))).values())) < 55_000
     for version in state.versions.values():
