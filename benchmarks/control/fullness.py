@@ -52,7 +52,16 @@ class FullFabric(Churn):
     def compile(self, job: CompileJob) -> Compiled | Refusal:
         no_target = SimpleNamespace(load_bank=lambda _: None)
         compiled = compile_version(job, self._requests[job.document], self._blobs, lambda _: no_target)
+        self.record.counts["carvings"] += job.limits.carving is not None
+        self.record.counts["splits for smaller switches"] += not (job.may_keep_split or job.limits.carving)
         if isinstance(compiled, Compiled):
+            if self._is_verbose:
+                chain, carving = compiled.build.chain, job.limits.carving
+                blocks = [segment.needs.totals().sram_blocks for segment in chain.segments]
+                model = carving.scrap if carving else job.limits.model
+                print(
+                    f"  {self.now_s:.1f} {job.name} for {model.name}: {chain.metadata_bytes} bytes, {blocks}"
+                )
             self._blobs.update(compiled.blobs)
             self.promises.propose(compiled.build)
         return compiled

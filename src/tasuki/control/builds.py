@@ -41,6 +41,7 @@ from tasuki.p4.presets import write_presets
 from tasuki.p4runtime.p4info import packet_out_fields
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
+from tasuki.place.reserve import memory_faults
 from tasuki.rollout import Build, Compiled, CompileJob
 from tasuki.shards import ArrayShards, Sharding, sharded_program
 from tasuki.split import (
@@ -99,15 +100,18 @@ def compile_version(
     key_changes = msgspec.json.encode(request.key_changes) if request.key_changes else b""
     source = digest(request.program + read_settings(request.entries).encode() + key_changes)
     earlier_split = blobs.get(job.earlier[-1].split) if job.earlier else None
+    earlier_split = job.split_to_carve or earlier_split
     previous = decode_split(earlier_split) if earlier_split else None
-    if previous and job.earlier[-1].is_outdated:
+    if previous and not job.split_to_carve and job.earlier[-1].is_outdated:
         previous = previous.as_a_hint()
     targets, heir = _Targets(job, target_compiler), _as_heir(job, kept)
 
     try:
         found = split_with_what_fits(
             partial(load_version, request, kept, meter_rates),
-            lambda p: _split(job, p, source, previous, targets, registers_as_cut(heir)),
+            lambda p: _split(
+                job, p, source, previous, targets, registers_as_cut(heir), request.service.copies
+            ),
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
             is_deployed=job.own_build is not None,
@@ -214,11 +218,14 @@ def _split(
     previous: Split | None,
     targets: "_Targets",
     registers: Mapping[str, ArrayShards],
+    copies: int,
 ) -> Split | Refusal:
     if previous and job.may_keep_split and not job.improve and _is_up_to_date(job, source):
         held = {name for segment in previous.segments for name in segment.tables}
         if held.intersection(FAN_OUT_TABLES) == program.tables().keys() & FAN_OUT_TABLES:
             return previous
+    if job.room_left and (reasons := memory_faults(program, copies, *job.room_left)):
+        return Refusal(reasons)
     return split(
         program,
         job.limits,

@@ -21,7 +21,7 @@ class Reason:
     @property
     def is_of_the_code(self) -> bool:
         """Whether the program itself is at fault, so that no other room, split or time would help."""
-        return self.code in ("unsupported", "packet_work", "reserve", "test_failed")
+        return self.code in ("unsupported", "packet_work", "reserve", "fabric_full", "test_failed")
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,20 +5,21 @@ would be submitted, and then again whenever one has a better split. So at the de
 left to do but to write the plan. The deadline ends only the search for fewer bytes: a deployment that has
 no place by then still gets its turn, since a slow machine is no reason to refuse it.
 
-One that does not fit has others moved for it, then is split in other ways, and as a last chance has those
-that could not move split in other ways too.
+One that does not fit a crowded fabric is carved for the scraps. Failing that it has others moved for it, then
+is split in other ways, and as a last chance has those that could not move split in other ways too.
 """
 
 import math
 import time
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 from statistics import fmean
 
 from tasuki.fabric import Refusal
-from tasuki.offline.jobs import Compiled, Job
+from tasuki.offline.jobs import Compiled, Job, run_job
 from tasuki.offline.plan import Plan, PlannedDeployment
 from tasuki.offline.tenant import Tenant
 from tasuki.offline.workers import Workers, available_cores
@@ -30,6 +31,7 @@ from tasuki.place import (
     RoomMade,
     first_limits,
     gate,
+    lacks_room,
     limits_for_giving_way,
     make_room,
     next_limits,
@@ -37,6 +39,8 @@ from tasuki.place import (
     roomier_limits,
     thorough_ms,
 )
+from tasuki.place.hosts import Site
+from tasuki.place.scraps import plan_carving
 from tasuki.split import Solver
 
 _ONLY_PASS = 0.7
@@ -54,6 +58,8 @@ _SEARCHES_BEFORE_ANOTHER_SPLIT = 2
 _MOST_ASKED_TO_GIVE_WAY = 4
 _SPLITS_TO_GIVE_WAY = 2
 _ROOMIER_EVERY = 3
+_MOST_CARVINGS = 3
+_CARVING_S = 0.5
 
 
 def place_workload(
@@ -190,7 +196,7 @@ class _Schedule:
                 return False
             if candidate := tenant.candidate:
                 started_s = time.monotonic()
-                refusal = self._place(tenant, candidate)
+                refusal = self._place_or_carve(tenant, candidate)
                 self._placing_s.append(time.monotonic() - started_s)
                 if refusal and not self._places_by_moving_others(tenant, candidate, refusal):
                     self._try_other_limits(tenant, refusal, candidate)
@@ -273,8 +279,43 @@ class _Schedule:
                 saved_bytes = tenant.placed.split.carried_bytes - tenant.candidate.split.carried_bytes
                 gains[saved_bytes, name] = tenant, tenant.candidate
         if gains:
-            self._place(*gains[max(gains)])
+            self._place_or_carve(*gains[max(gains)])
         return bool(gains)
+
+    def _place_or_carve(self, tenant: Tenant, compiled: Compiled) -> Refusal | None:
+        """Places a split, or else its pieces. They are carved in this process, so the room stays as it is."""
+        refusal = latest = self._place(tenant, compiled)
+        for _ in range(_MOST_CARVINGS if self._solver == "default" else 0):
+            if latest is None or not lacks_room(latest) or not (carved := self._carve(tenant, compiled)):
+                break
+            compiled, latest = carved, self._place(tenant, carved)
+        return latest and refusal
+
+    def _carve(self, tenant: Tenant, compiled: Compiled) -> Compiled | None:
+        earlier = self._bookings.release(compiled.chain.name)
+        site = Site(self._network, compiled.chain, self._bookings.occupancy())
+        if earlier:
+            self._bookings.book(*earlier)
+        if not site.is_crowded or (earlier and self._left_s() < _CAUTION * _CARVING_S):
+            return None
+        if (carving := plan_carving(site, tenant.limits.model, spares_idle_switches=False)) is None:
+            return None
+        limits, to_beat = (
+            replace(tenant.limits, carving=carving),
+            tenant.placed.cost if tenant.placed else None,
+        )
+        job = Job(
+            tenant.deployment,
+            limits,
+            self._solver,
+            compiled.split,
+            to_beat,
+            self._seed,
+            _CARVING_S,
+            self._deadline_s,
+        )
+        found = run_job(job).result
+        return found if isinstance(found, Compiled) else None
 
     def _place(self, tenant: Tenant, compiled: Compiled) -> Refusal | None:
         """Places a split in the room that is free. If it cannot, the deployment keeps what it had."""

@@ -24,6 +24,7 @@ class Census:
     def __init__(self, switches: Iterable[Switch]) -> None:
         self._counts = Counter(switch.model for switch in switches if switch.model.stages)
         self.models = sorted(self._counts, key=size, reverse=True)
+        self.switches = self._counts.total()
 
     def hosts_for(self, model: SwitchModel) -> int:
         """Counts the switches that can hold any segment that was cut for this model."""

@@ -315,6 +315,8 @@ class Occupancy:
     carrying: frozenset[str] = frozenset()
     backups: frozenset[str] = frozenset()
     busy: frozenset[str] = frozenset()
+    is_filling_up: bool = False
+    """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0
 
     def plus(self, other: "Occupancy") -> "Occupancy":

@@ -8,6 +8,7 @@ from tasuki.fabric import Reason, Refusal, StageUse, sum_stage_use
 from tasuki.place import blockers
 from tasuki.place.gate import gate, unreported_failures
 from tasuki.place.hosts import Prices, Site
+from tasuki.place.limits import lacks_room
 from tasuki.place.model import TOLERANCE_MBPS, Chain, Claim, Occupancy, Outage, Placed, Placement, each_copy
 from tasuki.place.network import FAR, Network, View
 from tasuki.place.search import Effort, QuickSearch, search_thoroughly
@@ -82,12 +83,17 @@ def search(
                 return found
             reasons = found.reasons
         placement = quick.in_turns(view)
-        if placement is None and thorough:
+        # Among many scraps, smaller segments are found sooner than a way to fit these.
+        if placement is None and thorough and not (site.is_crowded and _lacks_only_room(reasons)):
             allowed = Effort(thorough_effort_ms, effort)
             placement = search_thoroughly(site, view, prices, seed, allowed, may_repack=may_repack)
         if placement:
             return placement
     return Refusal(reasons)
+
+
+def _lacks_only_room(reasons: tuple[Reason, ...]) -> bool:
+    return all(lacks_room(Refusal((reason,))) for reason in reasons)
 
 
 def _should_keep_copies_apart(site: Site) -> bool:

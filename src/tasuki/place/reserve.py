@@ -8,7 +8,8 @@ Only a new version is held to the reserve, and only in a resource of which it wa
 from collections import Counter
 from collections.abc import Iterable
 
-from tasuki.fabric import Fabric, Needs, Reason, StageUse, Switch
+from tasuki import p4
+from tasuki.fabric import Fabric, Needs, Reason, StageUse, Switch, table_blocks
 from tasuki.place.model import Chain
 from tasuki.split.parsing import PREFIX
 
@@ -74,6 +75,20 @@ def growth_faults(
             )
             remedy = "Shrink or delete tables, add switches, or lower the fabric's `reserve_percent`."
             reasons.append(Reason("reserve", message, needed, available, remedy=remedy))
+    return tuple(reasons)
+
+
+def memory_faults(program: p4.Program, copies: int, left: StageUse, capacity: StageUse) -> tuple[Reason, ...]:
+    """Say why no split could fit what is `left`. The splitter proves that of what exceeds the `capacity`."""
+    blocks = total(StageUse(0, *table_blocks(table, program)) for table in program.tables().values())
+    reasons = []
+    for unit, needed, available, limit in zip(UNITS, _times(copies, blocks), left, capacity, strict=True):
+        if max(0, available) < needed <= limit:
+            message = (
+                f"Its copies need {needed:,} {unit}, and the other deployments leave {available:,} in all."
+            )
+            remedy = "Shrink the largest tables, or free or add switches."
+            reasons.append(Reason("fabric_full", message, needed, available, remedy=remedy))
     return tuple(reasons)
 
 

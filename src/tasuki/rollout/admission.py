@@ -11,11 +11,20 @@ from typing import TypeVar
 
 from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
-from tasuki.place import Attempt, Chain, Placement, each_copy, first_limits, next_limits, refusal_of
-from tasuki.rollout import intent, making_room, rest, tenancy
+from tasuki.place import (
+    Attempt,
+    Chain,
+    Placement,
+    each_copy,
+    first_limits,
+    lacks_room,
+    next_limits,
+    refusal_of,
+)
+from tasuki.rollout import crowding, intent, making_room, rest, tenancy
 from tasuki.rollout.candidates import Candidate, Candidates, try_out, were_all_accepted
 from tasuki.rollout.fairness import quota_of
-from tasuki.rollout.growth import reserve_faults
+from tasuki.rollout.growth import reserve_faults, room_left
 from tasuki.rollout.hardware.misfits import is_outgrown, misfits
 from tasuki.rollout.jobs import (
     Compiled,
@@ -49,6 +58,7 @@ from tasuki.split import Limits
 
 Fitted = TypeVar("Fitted")
 
+Fit = Callable[[Compiled], Procedure[Fitted | Refusal]]
 Decide = Callable[[Situation, Placement], State | Refusal]
 
 _MOST_BLIND_RETRIES = 2
@@ -180,6 +190,8 @@ class Admission:
         self._tenants_placing: set[str] = set()
         self._right_of_way = rest.RightOfWay(now)
         self._races = Races(now)
+        self._arrivals = crowding.Arrivals(now)
+        self._would_rather_carve: set[str] = set()
         self._cut_short: dict[str, CutShort] = {}
         self.candidates = Candidates(now)
         self.compiling = 0
@@ -370,7 +382,13 @@ class Admission:
             if isinstance(compiled, Refusal):
                 attempts.append(Attempt(limits, compiled))
             else:
-                outcome = yield from fit(compiled)
+                if is_first and subject.deployment not in self._now().state.deployments:
+                    fitting = self._fit_sparing_idle_switches(subject, compiled, fit)
+                    outcome = yield from self._arrivals.in_turn(compiled.build.chain, fitting)
+                else:
+                    outcome = (
+                        yield from self._fit_or_carve(subject, compiled, fit) if is_first else fit(compiled)
+                    )
                 if not isinstance(outcome, Refusal):
                     return outcome
                 attempt = Attempt(limits, outcome, len(compiled.build.chain.segments))
@@ -385,6 +403,79 @@ class Admission:
             room = occupancy(self._now(), besides=subject.deployment)
             limits = next_limits(network, subject.service, room, attempts, self._now().switches_to_avoid())
         return refusal_of(kept + attempts)
+
+    def _fit_or_carve(
+        self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
+    ) -> Procedure[Fitted | Refusal]:
+        """Give a split to `fit`. Pieces that add no byte go before a wait for room, and others after it."""
+        if crowding.is_crowded(self._now()) and not rest.is_at_rest(self._now()):
+            self._would_rather_carve.add(subject.deployment)
+            try:
+                outcome = yield from fit(compiled)
+                if not isinstance(outcome, Refusal) or outcome.is_final or not lacks_room(outcome):
+                    return outcome
+                carved = yield from self.carve(subject, compiled, spares_idle_switches=False)
+                if carved and carved.build.chain.metadata_bytes <= compiled.build.chain.metadata_bytes:
+                    outcome = yield from fit(carved)
+                if not isinstance(outcome, Refusal):
+                    return outcome
+            finally:
+                self._would_rather_carve.discard(subject.deployment)
+        outcome = yield from fit(compiled)
+        if isinstance(outcome, Refusal):
+            return (yield from self.fit_in_pieces(subject, compiled, fit, outcome))
+        return outcome
+
+    def fit_in_pieces(
+        self, subject: Subject, compiled: Compiled, fit: Fit[Fitted], refusal: Refusal
+    ) -> Procedure[Fitted | Refusal]:
+        """Carve a split that met this refusal for the scraps of a crowded fabric. Failing that, return it."""
+        for _ in range(
+            self._now().policy.most_carvings if lacks_room(refusal) and not refusal.is_final else 0
+        ):
+            if (carved := (yield from self.carve(subject, compiled, spares_idle_switches=False))) is None:
+                break
+            compiled, outcome = carved, (yield from fit(carved))
+            if not isinstance(outcome, Refusal):
+                return outcome
+            if not lacks_room(outcome):
+                break
+        return refusal
+
+    def _fit_sparing_idle_switches(
+        self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
+    ) -> Procedure[Fitted | Refusal]:
+        """Give a first version to `fit`. On a crowded fabric, carve it if that adds next to no bytes."""
+        carved = yield from self.carve(subject, compiled, spares_idle_switches=True)
+        most_bytes = compiled.build.chain.metadata_bytes + self._now().policy.bytes_for_idle_switches
+        if carved and carved.build.chain.metadata_bytes <= most_bytes:
+            outcome = yield from fit(carved)
+            if not isinstance(outcome, Refusal):
+                return outcome
+        return (yield from self._fit_or_carve(subject, compiled, fit))
+
+    def carve(
+        self,
+        subject: Subject,
+        whole: Compiled,
+        *,
+        spares_idle_switches: bool,
+        leaving: frozenset[str] = frozenset(),
+    ) -> Procedure[Compiled | None]:
+        """Cut up the segments that find no room on a crowded fabric, off the switches it is `leaving`."""
+        if not crowding.is_crowded(self._now()):
+            return None
+        outlook, _ = self.candidates.outlook(subject.deployment)
+        finding = partial(
+            crowding.find_carving, subject.deployment, whole.build.chain, leaving, spares_idle_switches
+        )
+        if (carving := (yield from in_worker(outlook, finding))) is None:
+            return None
+        limits = first_limits(outlook.network, subject.service, outlook.switches_to_avoid())
+        job = self.compile_job(subject, replace(limits, carving=carving), outlook.policy.carving_search_s)
+        job = replace(job, may_keep_split=False, split_to_carve=whole.blobs.get(whole.build.split, b""))
+        carved = yield from self.compile(job, subject.tenant)
+        return carved if isinstance(carved, Compiled) and carved.build.chain != whole.build.chain else None
 
     def _is_kept_beyond(self, limits: Limits, subject: Subject, build: Build) -> bool:
         """Say whether a build has kept an earlier split, which was made for larger switches than these."""
@@ -401,6 +492,8 @@ class Admission:
         outgrown = known is not None and is_outgrown(self._now(), known)
         job = self.compile_job(subject, limits, policy.edit_search_s)
         job = replace(job, may_keep_split=is_first and not outgrown)
+        if job.own_build is None:
+            job = replace(job, room_left=room_left(self._now(), subject.deployment))
         if is_first and not job.earlier:
             fair_s = policy.queue_search_s * self._splitters / (self.compiling + 1)
             job = replace(job, search_s=min(policy.first_search_s, max(policy.edit_search_s, fair_s)))
@@ -496,6 +589,8 @@ class Admission:
         was_at_rest = rest.is_at_rest(self._now(), stalled=placing.stalled)
         outcome = yield from self._place_in_turn(placing)
         if not (may_wait and isinstance(outcome, Refusal)) or outcome.is_final:
+            return outcome
+        if deployment in self._would_rather_carve and lacks_room(outcome):
             return outcome
         if was_at_rest and rest.is_at_rest(self._now(), stalled=placing.stalled):
             return outcome
@@ -614,7 +709,15 @@ class Admission:
         arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
         self.placing += 1
         try:
-            placement = yield from in_worker(outlook, partial(find_placement, *arguments, placing.tenant))
+            placement = yield from in_worker(
+                outlook,
+                partial(
+                    find_placement,
+                    *arguments,
+                    placing.tenant,
+                    is_filling_up=self._arrivals.would_fill_the_fabric(),
+                ),
+            )
         finally:
             self.placing -= 1
         return placement, rivals
@@ -643,11 +746,15 @@ def find_placement(
     seed: int,
     tenant: str | None,
     situation: Situation,
+    *,
+    is_filling_up: bool = False,
 ) -> Placement | Refusal:
     """Place an edit or a move, and give up one precaution after another if it does not fit."""
     if move is None and (reasons := reserve_faults(situation, deployment, chain)):
         return Refusal(reasons)
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
+    if is_filling_up:
+        job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
     placement = job.run(network)
     earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
     if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():

@@ -158,7 +158,11 @@ def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Proce
             deployment.id, compiled.build.chain, deciding, move=move, dry=True, may_wait=False
         )
 
-    outcome = yield from fit(Compiled(old.build, {}))
+    outcome = yield from fit(whole := Compiled(old.build, {}))
+    if isinstance(outcome, Refusal) and not move.successor:
+        outcome = yield from admission.fit_in_pieces(
+            subject_of(draft.state, deployment, old), whole, fit, outcome
+        )
     if isinstance(outcome, Refusal) and not move.successor:
         subject = subject_of(draft.state, deployment, old)
         plan = (

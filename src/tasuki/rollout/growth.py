@@ -1,9 +1,13 @@
 """Holds a new version against the room that the fabric keeps back, which `place/reserve.py` explains."""
 
+from operator import sub
+
 from tasuki.fabric import Reason, StageUse
 from tasuki.place import Chain, Network, reserve
+from tasuki.place.hosts.room import MANY_SWITCHES
 from tasuki.rollout.indexed import cached_while_alive, mapped
 from tasuki.rollout.plans import Plan, plans_of
+from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, State
 
@@ -18,8 +22,21 @@ def reserve_faults(situation: Situation, deployment: str, chain: Chain) -> tuple
     before = charge(state, known) if known else StageUse()
     if not any(kept) or all(new <= old for new, old in zip(wanted, before, strict=True)):
         return ()
-    others = reserve.total(each for name, each in _charges(plans_of(state)).items() if name != deployment)
+    others = _charge_of_others(state, deployment)
     return reserve.growth_faults(capacity, kept, wanted=wanted, before=before, others=others)
+
+
+def room_left(situation: Situation, deployment: str) -> tuple[StageUse, StageUse] | None:
+    """Return what the others leave of the fabric, and all that it has. None unless it is large and busy."""
+    switches = situation.network.census.switches
+    if switches < MANY_SWITCHES or 2 * len(wanted_segments(situation.state)) < switches:
+        return None
+    capacity, _ = _capacity_and_reserve(situation.network)
+    return StageUse(*map(sub, capacity, _charge_of_others(situation.state, deployment))), capacity
+
+
+def _charge_of_others(state: State, deployment: str) -> StageUse:
+    return reserve.total(each for name, each in _charges(plans_of(state)).items() if name != deployment)
 
 
 def charge(state: State, deployment: Deployment) -> StageUse:

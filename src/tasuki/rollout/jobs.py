@@ -6,10 +6,10 @@ loop and does no I/O. `reconciler.py` runs them.
 """
 
 from collections.abc import Callable, Generator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from tasuki.fabric import Refusal
+from tasuki.fabric import Refusal, StageUse
 from tasuki.forwarding import Page
 from tasuki.place import (
     Bookings,
@@ -60,6 +60,10 @@ class CompileJob:
     """That of the version, if it has been compiled before, or restores one whose clearing a pause holds."""
     own_build: Build | None = None
     """The one among the `earlier` builds that is of this very version, if that is being split again."""
+    room_left: tuple[StageUse, StageUse] | None = field(default=None, compare=False)
+    """What the other deployments leave, of all that the fabric has. One that needs more is not split."""
+    split_to_carve: bytes = b""
+    """The split whose segments `limits.carving` names, unless that is the latest earlier build's."""
 
 
 @dataclass(frozen=True, slots=True)

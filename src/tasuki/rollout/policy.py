@@ -120,6 +120,12 @@ class Policy:
     move_hops_per_s: float = 4.0
     """A placement may take this many more hops for each second that its rollout is spared."""
     most_splits: int = 8
+    arrivals_when_crowded: int = 8
+    carving_search_s: float = 0.8
+    most_carvings: int = 3
+    """Of one split on a crowded fabric. Each cuts up the segments that still find no room."""
+    bytes_for_idle_switches: int = 1
+    """A first version may add so many more, if its pieces then fit into switches that are in use."""
     most_placements: int = 24
     """Of one split. Each learns from why the last was turned back."""
     races_before_favour: int = 2
@@ -162,6 +168,9 @@ class Policy:
     worthwhile_bytes_share: float = 0.04
     worthwhile_segments_share: float = 0.2
     """A better split reprograms most of its switches, so it must save that share of bytes, or this."""
+    compact_every_s: float = 2.0
+    compact_again_after_s: float = 300.0
+    """While too few switches are idle, one segment is tried that often for a move into scraps."""
     shorten_every_s: float = 10.0
     shorten_after_s: float = 60.0
     """One deployment is looked at that often, and moved for shorter routes if its release is this old."""

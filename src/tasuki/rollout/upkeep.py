@@ -13,8 +13,8 @@ from statistics import fmean
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room, single_failures
-from tasuki.rollout import intent, rest, spreading, trading
-from tasuki.rollout.admission import Admission, Move, Subject, place_move
+from tasuki.rollout import crowding, intent, rest, spreading, trading
+from tasuki.rollout.admission import Admission, Move, Subject, find_placement, place_move
 from tasuki.rollout.budget import Budget, generations_to_reprogram
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
@@ -75,6 +75,7 @@ class Upkeep:
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._last_shortened_s = now().now_s
         self._looked_at_all_s = -float("inf")
+        self._compaction, self._compacting_budget = crowding.Compaction(), Budget()
         # A new leader would otherwise begin with the same deployments as the last one did.
         self._turn_to_shorten = epoch
 
@@ -108,6 +109,9 @@ class Upkeep:
             deployment, release = found
             self._moving.add(deployment.id)
             yield _marked(self._moving, deployment.id, self._spread(deployment.id, release))
+        if self._may_compact(situation) and (sparse := self._compaction.next_due(situation)):
+            self._moving.add(sparse.deployment.id)
+            yield _marked(self._moving, sparse.deployment.id, self._compact(sparse))
         if name_in_turn := self._next_to_shorten(situation):
             self._moving.add(name_in_turn)
             yield _marked(self._moving, name_in_turn, self._shorten(name_in_turn))
@@ -226,11 +230,14 @@ class Upkeep:
         hindrances, targets = self._now().hindrances(), _targets(self._now())
         self._first_refusals[deployment.id] = refusal
         try:
+            subject = subject_of(self._now().state, deployment, old)
+            carved = yield from self._admission.fit_in_pieces(subject, Compiled(old.build, {}), fit, refusal)
+            if isinstance(carved, State):
+                return carved
             if lacks_room(refusal) and (
                 state := (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
             ):
                 return state
-            subject = subject_of(self._now().state, deployment, old)
             outcome = yield from self._admission.first_split_that_fits(subject, fit)
         finally:
             del self._first_refusals[deployment.id]
@@ -326,7 +333,7 @@ class Upkeep:
         why = _MENDED if old.build.is_outdated else gain(old.chain, new, situation.policy)
         if old.chain.limits_frames(mtu_bytes) and not new.limits_frames(mtu_bytes):
             why = f"Another split takes frames of {new.tenant_mtu_bytes(mtu_bytes)} bytes."
-        if why:
+        if why and (old.build.is_outdated or not crowding.undoes_carving(self._now(), old.chain, new)):
             yield from self._yield_to_edits()
             move = Move(old, self._now().switches_to_avoid())
             try:
@@ -367,6 +374,34 @@ class Upkeep:
             new, why = found
             decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
             yield from self._admission.candidates.accept(name, decide)
+
+    # Idle switches
+
+    def _may_compact(self, situation: Situation) -> bool:
+        if self._moving or situation.state.maintenance or not crowding.lacks_idle_switches(situation):
+            return False
+        return self._compacting_budget.allows(situation.now_s) and not self._are_edits_crowding()
+
+    def _compact(self, sparse: crowding.Sparse) -> Procedure[None]:
+        """Move a segment from switches that it has to itself into scraps, whole or else in pieces."""
+        name, old = sparse.deployment.id, sparse.release
+        move = Move(old, self._now().switches_to_avoid() | sparse.switches)
+        whole, subject = Compiled(old.build, {}), subject_of(self._now().state, sparse.deployment, old)
+        carving = self._admission.carve(subject, whole, spares_idle_switches=True, leaving=sparse.switches)
+        new = (yield from carving) or whole
+        if intent.lowers_the_mtu(old, new.build, self._now().fabric.mtu_bytes):
+            return
+        arguments = name, new.build.chain, move, crowding.idle_switches(self._now()), 0, None
+        placement = yield from in_worker(self._now(), partial(find_placement, *arguments))
+        if isinstance(placement, Refusal) or _is_less_safe(old, placement):
+            return
+        if new.blobs:
+            yield ForBlobs(new.blobs)
+        why = "Copies move closer together, so that idle switches are left for drains."
+        decide = partial(intent.rearrange, old=old, build=new.build, placement=placement, why=why)
+        outcome = yield from self._admission.candidates.accept(name, decide)
+        per_s = self._now().policy.improving_generations_per_s
+        self._compacting_budget.spend(self._now().now_s, _cost(outcome, name), per_s=per_s)
 
     # Shorter routes
 
@@ -694,13 +729,18 @@ def mean_hops(chain: Chain, placement: Placement) -> float:
     return fmean([len(route.path) for route in placement.routes], weights) if any(weights) else 0.0
 
 
-def shortening(old: Release, new: Placement, policy: Policy) -> str | None:
-    """Say why a new placement is worth a rollout, if it is. It may cost no backup, and no copy meanwhile."""
+def _is_less_safe(old: Release, new: Placement) -> bool:
+    """Say whether a move would cost a backup, or a copy meanwhile."""
     evicts = any(copy.evicts or copy.late for copies in new.copies for copy in copies)
     has_new_flaws = {w.code for w in new.warnings} - {w.code for w in old.placement.warnings}
     has_new_flaws |= single_failures(new.warnings) - single_failures(old.placement.warnings)
+    return evicts or bool(has_new_flaws)
+
+
+def shortening(old: Release, new: Placement, policy: Policy) -> str | None:
+    """Say why a new placement is worth a rollout, if it is. It may cost no backup, and no copy meanwhile."""
     before, after = mean_hops(old.chain, old.placement), mean_hops(old.chain, new)
     worthwhile_hops = max(policy.worthwhile_hops, policy.worthwhile_hops_share * before)
-    if evicts or has_new_flaws or before - after < worthwhile_hops:
+    if _is_less_safe(old, new) or before - after < worthwhile_hops:
         return None
     return f"Copies move, so that routes take {after:.1f} hops instead of {before:.1f}."

@@ -22,6 +22,14 @@ COMPILER_VERSION = 2
 
 
 @dataclass(frozen=True, slots=True)
+class Carving:
+    """These `segments` of the previous split are to be cut into pieces that each pack into a `scrap`."""
+
+    scrap: SwitchModel
+    segments: frozenset[int]
+
+
+@dataclass(frozen=True, slots=True)
 class Limits:
     """Each segment must pack into an empty switch of `model`. The budget leaves out the tag.
 
@@ -37,6 +45,7 @@ class Limits:
     every_model: tuple[SwitchModel, ...] = ()
     mtu_bytes: int = 1514
     switch_count: int | None = None
+    carving: Carving | None = None
 
     @property
     def models_fingerprint(self) -> int:

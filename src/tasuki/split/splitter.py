@@ -187,7 +187,7 @@ def _split(
     deadline_s, limits = clock() + time_limit_s, judge.limits
     if refusal := _reserved_names(program) or verify(program):
         return refusal
-    if whole := _unsplit(program, limits, previous):
+    if not limits.carving and (whole := _unsplit(program, limits, previous)):
         return judge.loaded(whole, replays_the_parser=False)
     program = with_names(program, new_names)
     with _collector_paused():
@@ -195,7 +195,7 @@ def _split(
             return judge.decide(_propose_plainly(program, limits))
         memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
         same = _same_plain_cuts(program, limits, memo.landmarks, usual_bytes) if memo.landmarks else None
-        if same and isinstance(kept := judge.decide(same), Split):
+        if same and not limits.carving and isinstance(kept := judge.decide(same), Split):
             return kept
         solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
         compiler_for = partial(
@@ -204,7 +204,7 @@ def _split(
         compiled = _or_refusal(
             partial(_propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
         )
-        if solver != "default":
+        if solver != "default" or limits.carving:
             return judge.decide(compiled)
         found = _no_worse_than_plain(program, judge, compiled, usual_bytes)
         return _for_jumbo_frames(program, judge, found) if isinstance(found, Split) else found

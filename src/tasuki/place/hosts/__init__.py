@@ -2,7 +2,7 @@
 
 from tasuki.place.hosts.choice import Chooser, Shortage, Tactics, fewest_hops
 from tasuki.place.hosts.prices import Prices, crowded_switches
-from tasuki.place.hosts.room import Room, Site, pack_cached, totals
+from tasuki.place.hosts.room import Room, Site, idle_share_is_low, pack_cached, totals
 from tasuki.place.hosts.turns import succeed_in_turns
 
 __all__ = [
@@ -14,6 +14,7 @@ __all__ = [
     "Tactics",
     "crowded_switches",
     "fewest_hops",
+    "idle_share_is_low",
     "pack_cached",
     "succeed_in_turns",
     "totals",

@@ -226,11 +226,16 @@ class Chooser:
         Packing is slow when it fails. So after a miss, switches as full as that one wait till last.
         """
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
-        ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()].tolist()
+        ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
         fullness = np.where(self._room.in_use(), self._room.fullness(needs), 0.0)
         too_full = np.inf
-        for hasty, may_evict in ((True, False), (False, False), (False, True)):
-            for number in ranked:
+        is_kept_idle = self._room.kept_idle()[ranked]
+        if is_kept_idle.any():  # Keeping copies apart matters more than keeping switches idle.
+            is_kept_idle |= costs[ranked] >= costs[ranked[0]] + _LAST_RESORT / 2
+        usual, kept_idle = ranked[~is_kept_idle].tolist(), ranked[is_kept_idle].tolist()
+        passes = (usual, True, False), (usual, False, False), (usual, False, True), (kept_idle, False, True)
+        for numbers, hasty, may_evict in passes:
+            for number in numbers:
                 switch: str = self._network.switches[number]
                 copy = self._room.resident(needs, switch)
                 if copy is None and not (hasty and fullness[number] > too_full):

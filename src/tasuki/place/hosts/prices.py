@@ -31,6 +31,7 @@ _HEADROOM = 2.0
 _ENTRIES_PER_PORT = 4
 _SCARCE_MODEL = 6.0
 _TIGHT_FIT = 0.5
+_LEFT_OVER = 10.0
 _EVICTION = 30.0
 _LOADED_ANYWAY = 0.6
 _PINNING = 12.0
@@ -96,6 +97,8 @@ class Prices:
         beside, instead = room.fullness(segment), room.fullness(segment, evicting=True)
         tightness = room.in_use() * np.minimum(beside, 1) ** 4
         price = self.base + surcharge + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
+        if self._site.is_crowded:
+            price += _LEFT_OVER * (1 - np.minimum(instead, 1))
         price[room.being_loaded()] *= _LOADED_ANYWAY
         if self._site.must_save_switches:
             price[~room.being_loaded()] += _PINNING

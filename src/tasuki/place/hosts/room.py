@@ -1,5 +1,6 @@
 """Whether a copy fits on a switch: beside the others, beside the serving version, or in its place."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
@@ -31,6 +32,20 @@ Use = tuple[StageUse, ...]
 
 _MANY_PINNED = 1 / 3
 _MOST_TABLES_PACKED_EXACTLY = 32
+
+MANY_SWITCHES = 32
+"""With fewer, each switch counts, and the thorough search does better than any rule for scraps."""
+
+_CROWDED_BELOW_IDLE_SHARE = 0.3
+KEPT_IDLE_SHARE = 0.08
+"""Only a drain or a repair takes these while there is any other way, since their segments are not recut."""
+
+_SHARES_OF_THE_SLACK = (0.7, 0.35)
+
+
+def idle_share_is_low(idle: int, switches: int) -> bool:
+    """Says whether a fabric is *crowded*, so that new segments should fill scraps and spare idle switches."""
+    return switches >= MANY_SWITCHES and idle < _CROWDED_BELOW_IDLE_SHARE * switches
 
 
 def totals(needs: Needs) -> Totals:
@@ -67,6 +82,19 @@ def _over_stages(use: Iterable[StageUse]) -> tuple[int, int, int, int]:
 def pack_cached(needs: Needs, model: SwitchModel, used: Use) -> Layout | None:
     """Packs a segment. In an empty switch it looks thoroughly, since the splitter has promised a fit."""
     return pack(needs, model, used, thorough=not used)
+
+
+@lru_cache(maxsize=4096)
+def _pack_level(needs: Needs, model: SwitchModel, used: Use) -> Layout | None:
+    """Packs a segment so that every stage keeps some memory, which a later chain of tables will need."""
+    if (layout := pack_cached(needs, model, used)) is None:
+        return None
+    slack = (np.array(_over_stages(free_room(model, used))) - totals(needs)) / model.stages
+    for share in _SHARES_OF_THE_SLACK:
+        kept = StageUse(0, int(share * slack[1]), int(share * slack[2] / 2))
+        if level := pack(needs, model, sum_stage_use([used, (kept,) * model.stages])):
+            return level
+    return layout
 
 
 @lru_cache(maxsize=1024)
@@ -117,6 +145,37 @@ class Site:
         self.capacity = by_model[network.model_of]
         self.free = self.capacity - totals_in_use(network, self.occupancy)
 
+    @cached_property
+    def idle(self) -> Mask:
+        """The open switches that hold nothing."""
+        own = self.network.mask(copy.switch for _, copy in each_copy(self.serving))
+        return np.asarray(self.open & ~own & (self.free == self.capacity).all(axis=1))
+
+    @cached_property
+    def is_crowded(self) -> bool:
+        return self.others.is_filling_up or idle_share_is_low(
+            int(self.idle.sum()), self.network.census.switches
+        )
+
+    @property
+    def packs_level(self) -> bool:
+        """Whether what a copy leaves of its switch is worth a millisecond more of packing."""
+        return self.is_crowded or (self.serving is None and self.network.census.switches >= MANY_SWITCHES)
+
+    @cached_property
+    def idle_allowance(self) -> float:
+        """How many idle switches it may take without need: an edit those it frees, and any surplus."""
+        if not self.is_crowded or any(copy.switch in self.avoid for _, copy in each_copy(self.serving)):
+            return math.inf
+        if self.serving is None:
+            return 0
+        is_alone = (self.free == self.capacity).all(axis=1)
+        vacated = [
+            switch for switch, held in self.serving_segments.items() if held and held.keys() <= self.retiring
+        ]
+        surplus = self.idle.sum() - KEPT_IDLE_SHARE * self.network.census.switches
+        return float((is_alone & self.network.mask(vacated)).sum() + max(0, surplus))
+
     def model(self, switch: str) -> SwitchModel:
         return self.network.fabric.switches[switch].model
 
@@ -153,11 +212,11 @@ class Room:
         self._site = site
         self._taken: dict[str, dict[str, tuple[Copy, Needs]]] = defaultdict(dict)
         self._early_hosts: dict[str, set[str]] = defaultdict(set)
-        self._free = site.free.copy()
-        self._evictable = np.zeros_like(self._free)
+        self.free = site.free.copy()
+        self._evictable = np.zeros_like(self.free)
         for segment, copy in each_copy(site.serving):
             number, needed = site.network.index[copy.switch], totals(segment.needs)
-            self._free[number] -= needed
+            self.free[number] -= needed
             if segment.id in site.retiring:
                 self._evictable[number] += needed
 
@@ -166,12 +225,17 @@ class Room:
 
         Above 1 it cannot fit. With `evicting`, the room of retiring segments counts as free.
         """
-        free = self._free + self._evictable if evicting else self._free
+        free = self.free + self._evictable if evicting else self.free
         return np.where(self._site.suitable[segment.id], largest_share(totals(segment.needs), free), np.inf)
 
     def in_use(self) -> Mask:
         """Marks the switches that hold anything."""
-        return np.asarray((self._free < self._site.capacity).any(axis=1))
+        return np.asarray((self.free < self._site.capacity).any(axis=1))
+
+    def kept_idle(self) -> Mask:
+        """Marks the idle switches, once this attempt has taken as many of them as it should."""
+        idle, in_use = self._site.idle, self.in_use()
+        return np.asarray(idle & ~in_use & ((idle & in_use).sum() >= self._site.idle_allowance))
 
     def being_loaded(self) -> Mask:
         """Marks the switches that this attempt has given a new copy."""
@@ -195,7 +259,8 @@ class Room:
     def offer(self, segment: ChainSegment, switch: str, *, may_be_late: bool, may_evict: bool) -> Copy | None:
         """Packs a new copy that evicts as little as it can. It is late if it may be and evicts anything."""
         for evicts, late in self._turns(switch, may_be_late=may_be_late, may_evict=may_evict):
-            layout = pack_cached(segment.needs, self._site.model(switch), self._use(switch, evicts))
+            packer = _pack_level if self._site.packs_level else pack_cached
+            layout = packer(segment.needs, self._site.model(switch), self._use(switch, evicts))
             if layout is not None:
                 return Copy(switch, layout, evicts, late)
         return None
@@ -232,7 +297,7 @@ class Room:
             self._early_hosts[segment.id].add(copy.switch)
         if self.resident(segment, copy.switch) is None:
             self._taken[copy.switch][segment.id] = (copy, segment.needs)
-            self._free[self._site.network.index[copy.switch]] -= totals(segment.needs)
+            self.free[self._site.network.index[copy.switch]] -= totals(segment.needs)
 
     def _turns(
         self, switch: str, *, may_be_late: bool, may_evict: bool

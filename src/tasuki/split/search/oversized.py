@@ -26,6 +26,17 @@ def scaled_down(problem: Problem, usual: SwitchModel, larger: Sequence[SwitchMod
     return replace(problem, units=tuple(units))
 
 
+def with_large_tables_once(problem: Problem, model: SwitchModel) -> Problem:
+    """Returns the problem in which no table that takes over half of a switch may be repeated."""
+    units = []
+    for unit in problem.units:
+        is_large = (
+            2 * unit.sram_blocks > model.totals.sram_blocks or 2 * unit.tcam_blocks > model.totals.tcam_blocks
+        )
+        units.append(replace(unit, repeatable=False) if is_large else unit)
+    return replace(problem, units=tuple(units))
+
+
 def _scaled_table(unit: Unit, usual: SwitchModel, larger: Sequence[SwitchModel]) -> Unit:
     def stages_on(model: SwitchModel) -> int:
         lacks_sram = unit.sram_blocks and not model.sram_blocks_per_stage

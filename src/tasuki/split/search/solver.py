@@ -11,7 +11,7 @@ from tasuki.split.search.annealing import Effort, anneal, within
 from tasuki.split.search.blockers import too_many_segments, unsplittable_parts
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_like_hermes, cut_source_order
-from tasuki.split.search.oversized import scaled_down
+from tasuki.split.search.oversized import scaled_down, with_large_tables_once
 from tasuki.split.search.problem import Problem, Solution, Start
 from tasuki.split.search.proofs import with_proofs
 
@@ -43,8 +43,10 @@ def solve(
     true_problem = problem
     if limits.larger:
         problem = scaled_down(problem, limits.model, limits.larger)
+    if limits.carving:
+        problem = with_large_tables_once(problem, limits.model)
     graph = Graph(problem, limits.model)
-    if graph.fits(range(len(graph.units))):
+    if not limits.carving and graph.fits(range(len(graph.units))):
         return graph.solution(Assignment.of([0] * len(graph.units)))
     refusal = partial(with_proofs, true_problem, limits)
     reasons = unsplittable_parts(graph)

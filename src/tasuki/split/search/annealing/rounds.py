@@ -100,8 +100,8 @@ class Search:
         self._runner.run(self.best, _MENDING, kept)
         return self._measure(self._runner.best)
 
-    def run_until_stale(self, kept: Slots | None) -> Solution:
-        """Run rounds until time is up or they stop gaining, and return the best that has been measured."""
+    def run_until_stale(self, kept: Slots | None, *, enough_bytes: int = -1) -> Solution:
+        """Run rounds while they gain, and time and bytes are left to gain in. Return the best measured."""
         clock, stale_rounds, is_least = self._effort.clock, 0, False
         for number in count():
             began_s = clock()
@@ -114,6 +114,9 @@ class Search:
             stale_rounds = 0 if self._runner.best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
             if self._may_yet_fit(solution, rounds=number + 1):
                 continue
+
+            if solution.carried_bytes <= enough_bytes:
+                break
 
             # Once no byte is left to gain, the rounds only try to shed segments, and not for long.
             is_least = self._carries_the_least(solution)

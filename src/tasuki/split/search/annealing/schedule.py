@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES
+from tasuki.split.search.annealing.carving import carve
 from tasuki.split.search.annealing.edits import Mended, changed_slots, mend
 from tasuki.split.search.annealing.prices import closed
 from tasuki.split.search.annealing.rounds import Effort, Search, within
@@ -24,6 +25,8 @@ def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = N
     """Search for a split. With a `start`, prefer those that leave its segments as they are, if any fits."""
     if graph.model.stages > MAX_STAGES:
         return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
+    if limits.carving:
+        return carve(graph, limits, limits.carving, effort, start)
     if start and start.segments:
         mended = mend(graph, start)
         if len(mended.kept) <= MAX_SLOTS and (mended.intact or any(slot.units for slot in mended.kept)):
