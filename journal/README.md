@@ -99,6 +99,7 @@ One that is *superseded in part* says at its top by what.
 - [Reading trains, and still counting every datagram](decisions/trains.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
+- [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
 - [What a switch process weighs](decisions/memory-of-a-switch.md)
 - [Starting 1,600 processes](decisions/starting-1600-processes.md)
 - [A source port for each flow](decisions/a-source-port-for-each-flow.md)
@@ -145,6 +146,7 @@ One that is *superseded in part* says at its top by what.
 - [What the promise check found](runs/what-the-promise-check-found.md)
 - [What the simulator found](runs/what-the-simulator-found.md)
 - [Where an edit's time goes](runs/where-an-edits-time-goes.md)
+- [A million rows](runs/a-million-rows.md)
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 

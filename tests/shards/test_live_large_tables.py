@@ -50,9 +50,9 @@ def test_a_large_file_keeps_its_writes_through_an_edit_an_undo_and_a_drain(tenan
 
 def test_a_body_that_is_too_long_for_memory_is_taken_all_the_same(tenant):
     keys = json.loads(tenant.document(large_program(SIZE), table_entries=rows(range(COUNT))))
-    body, sent = json.dumps(keys, indent=20).encode(), []
+    body, sent = json.dumps(keys, indent=150).encode(), []
     tenant.rig.client.apply("app", body, on_progress=lambda done, total: sent.append(done / total))
-    assert len(sent) > 16 and sent[-1] == 1
+    assert len(sent) > 128 and sent[-1] == 1
     assert tenant.rig.client.document("app", 1) == body
 
 

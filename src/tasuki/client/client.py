@@ -18,6 +18,7 @@ from tasuki.client.chunks import with_chunks_named
 from tasuki.client.transport import Request, Transport
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.p4 import require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 
 READ_TIMEOUT_S = 5.0
@@ -92,6 +93,7 @@ class Client:
 
     def _send_deployment(self, kind: type[Answer], name: str, whole: Request) -> Answer:
         if whole.body and len(whole.body) >= LARGE_ROWS_BYTES:
+            require_within_limits(size_bytes=len(whole.body))
             with contextlib.suppress(NotFoundError):  # There is no such version, or no longer.
                 latest = self.versions(name)[-1].number
                 shorter = with_chunks_named(whole.body, self.row_chunks(name, latest).chunks)

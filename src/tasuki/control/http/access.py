@@ -38,6 +38,8 @@ LARGEST_BODY_BYTES = 1 << 20
 LONGEST_HOLD_S = 1.0
 BODY_TIMEOUT_S = 60.0
 _UPLOAD = "upload"
+TAKEN_BYTES = "taken_bytes"
+"""The key in a request's scope for how much of its body a route has taken."""
 FIND_LEADER_WITHIN_S = 2.0
 """The caller is better off with another orchestrator than with one that is cut off from the store."""
 LONG_ANSWER_BYTES = 256 << 10
@@ -333,6 +335,7 @@ async def _pieces_of_body(request: Request, largest_bytes: int) -> AsyncIterator
             return
         if (size_bytes := size_bytes + len(piece)) > largest_bytes:
             raise too_large
+        request.scope[TAKEN_BYTES] = size_bytes
         yield piece
 
 

@@ -6,12 +6,12 @@ P4Runtime has the same port, and so the same addresses and certificates. Only gR
 import asyncio
 import contextlib
 from collections.abc import Callable
-from typing import Any
+from typing import Any, cast
 
 from uvicorn.protocols.http.flow_control import FlowControl
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
-from tasuki.control.http.access import HAS_ARRIVED, LARGEST_SUBMISSION_BYTES
+from tasuki.control.http.access import HAS_ARRIVED, LARGEST_SUBMISSION_BYTES, TAKEN_BYTES
 from tasuki.control.http.problems import problem
 from tasuki.wire.listener import ConnectionLimit
 from tasuki.wire.peers import Origin, origin_of
@@ -121,9 +121,14 @@ class BoundedConnection(HttpToolsProtocol):
         del self._unparsed[: len(piece)]
         self._allowance_bytes -= len(piece)
         super().data_received(piece)
-        if self._allowance_bytes < 0:
+        if self._allowance_bytes < 0 and self._allowance_bytes + self._taken_bytes() < 0:
             self.transport.abort()
         self._carry_on()
+
+    def _taken_bytes(self) -> int:
+        """A body may go on beyond the allowance for as long as its route takes it."""
+        taken_bytes = self.scope.get(TAKEN_BYTES, 0) if self.cycle and self.cycle.more_body else 0
+        return cast(int, taken_bytes)
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if len(self.headers) >= MOST_HEADERS:  # Four bytes make one, which takes a hundred here.
