@@ -12,7 +12,7 @@ A source is one of these:
 
 Each run cuts a program at random, so that a small one is split too, with all passes or a random few.
 With --edits, the splitter itself cuts it for small switches, starting from its split of an earlier version.
-With --shards, its tables and arrays are first cut into shards at random.
+With --shards, its tables and arrays are first cut into shards at random, and on even seeds steered.
 Entries and packets are drawn unless the program brings its own. The chain must agree with the program in
 the interpreter (output, registers, counters, bytes on each link), and then on simple_switch. Where a program
 reads a clock or the like, only those packets count for which the unsplit program gave the interpreter's
@@ -41,6 +41,7 @@ from tests.support.chains import (
     shard_at_random,
     split_as_an_edit,
     split_at_random,
+    split_with_steering,
 )
 from tests.support.programs.drawing import draw, with_replicas
 from tests.support.programs.looping import looping_program
@@ -113,10 +114,12 @@ def compare(
     cut = split_as_an_edit if edits else split_at_random
     try:
         sharding = shard_at_random(program, entries, random) if shards else UNSHARDED
-        split = cut(
-            sharded_program(program, sharding), random, ALL_PASSES if run.seed % 3 < 2 else some_passes
-        )
-        split = replace(split, sharding=sharding or split.sharding)
+        passes = ALL_PASSES if run.seed % 3 < 2 else some_passes
+        if shards and run.seed % 2 == 0:
+            split = split_with_steering(program, sharding, passes)
+        else:
+            split = cut(sharded_program(program, sharding), random, passes)
+            split = replace(split, sharding=sharding or split.sharding)
     except UnsupportedError as error:
         return "refused", str(error)
     except Exception as error:  # one run's crash must not hide the others' verdicts
@@ -130,6 +133,8 @@ def compare(
         return "differs: a segment does not load", str(error)
     if found:
         return "draws random numbers" if draws else "differs in the interpreter", found[0][:200]
+    if split.forks:
+        return "agrees with steering", ""
     if interpreter_only or p4.envelope_bytes(program) or entries.restrict(p4.FAN_OUT_TABLES).tables:
         return "agrees in the interpreter", ""
     return compare_on_simple_switch(program, split, entries, packets)

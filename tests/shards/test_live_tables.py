@@ -108,6 +108,27 @@ def test_rows_time_out_in_every_shard_unless_they_are_hit(tenant):
     assert {int.from_bytes(entry.match[0].exact.value) for entry in notified} == idle
 
 
+def test_a_packet_visits_one_shard_of_prefixes_while_rows_move_and_hosts_go(tenant):
+    client, cluster = tenant.rig.client, tenant.rig.cluster
+    size, keys = 3 * (ROWS_ON_A_SWITCH - 16), [100, 120, 140]
+    hosts = [row([key, 16], key) for key in range(size - 2)]
+    tenant.deploy(
+        lookup_program(size, "lpm"), table_entries=[row([0, 0], 999), row([0, 8], 888), *hosts[100:]]
+    )
+    with probing(tenant, keys) as rounds:
+        for first in range(50, 100, 10):
+            client.write("app", insert=hosts[first : first + 10])
+        client.drain("work", MaintenanceRequest(switches=tenant.hosts()["big#2"][:1]))
+        eventually(lambda: client.maintenance("work").state == "ready")
+    assert counted(tenant) == [len(rounds)] * len(keys)
+    cluster.signal(signal.SIGKILL, tenant.hosts()["big#1"][0])
+    client.write("app", insert=hosts[:50], delete=hosts[130:131])
+    due = {key: key for key in range(size - 2)} | {130: 888, 255: 888, 256: 999, ONES: 999}
+    assert {key: tenant.shown(key) for key in due} == due
+    for shard, key in enumerate([1, 70, 255], 1):
+        assert [hop.segment for hop in tenant.trace(key).hops if hop.segment is not None] == [0, shard, 4]
+
+
 def test_rows_outlast_a_drain_a_crash_and_a_new_leader(tenant):
     client, cluster = tenant.rig.client, tenant.rig.cluster
     tenant.deploy(lookup_program(FULL), table_entries=own_rows(range(1, 71)))

@@ -35,7 +35,7 @@ def split_for(program, limits=LIMITS, **options):
 @pytest.mark.parametrize("source", ["ordinary", "strange"])
 def test_programs_survive_any_shards_and_cuts(source, seed):
     verdict, detail = compare(Run(source, seed), interpreter_only=True, shards=True)
-    assert verdict in ("agrees in the interpreter", "refused"), detail
+    assert verdict in ("agrees in the interpreter", "agrees with steering", "refused"), detail
 
 
 @needs_simple_switch

@@ -1,6 +1,7 @@
 """The five promises, checked from what clients and hardware could see."""
 
 import struct
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -116,8 +117,9 @@ class Promises:
         self._segments: dict[str, tuple] = {}
 
     def propose(self, build: Build) -> None:
-        for segment in build.chain.segments:
-            self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1]
+        for index, segment in enumerate(build.chain.segments):
+            ports = len(build.chain.forks.following(index))
+            self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1], ports
 
     def datagram(self, deployment: str, port: Port, to_port: int, source: int = 0) -> bytes:
         serial, now_s, flow = len(self.packets), self.histories.now_s, (port.endpoint, port.vni, source)
@@ -154,7 +156,8 @@ class Promises:
             self.met[register.id].append(packet)
             flow = *packet.flow, packet.passes
             packet.writes += (self.histories.write(register.id, cells[register.name], flow, packet.serial),)
-        return packet.to_port if self._segments[binding.segment][1] else 0, frame, 0
+        _, is_last, ports = self._segments[binding.segment]
+        return packet.to_port if is_last else _way_of(packet) % ports, frame, 0
 
     def delivered(self, port: Port, frame: bytes) -> None:
         packet = self._packet(frame)
@@ -165,10 +168,7 @@ class Promises:
             self.histories.show(write)
         oldest = 0 if port.endpoint in packet.given_up_with else packet.oldest_allowed
         allowed = [b for version, b in self.stored[packet.deployment].items() if version >= oldest]
-        right = any(
-            packet.trail == list(zip(b.programs, b.banks, strict=True)) and port in b.chain.service.ports
-            for b in allowed
-        )
+        right = any(packet.trail == _due_trail(b, packet) and port in b.chain.service.ports for b in allowed)
         expect(right and port.port == packet.to_port, ONE_VERSION, f"{packet} left by {port}")
 
     def check_loaded(self, switch: str, pipeline: Pipeline, binding: Binding) -> None:
@@ -392,3 +392,13 @@ class Promises:
             # After a failure, `check_histories` decides: writes that nobody has seen may be undone.
             may_differ = nodes_failed and (self.is_strict or excused)
             expect(exact or may_differ, NO_DROPS, f"{register} counted {values}")
+
+
+def _way_of(packet: Packet) -> int:
+    """All packets of a flow have their row in one shard."""
+    return zlib.crc32(repr(packet.flow).encode())
+
+
+def _due_trail(build: Build, packet: Packet) -> list[tuple[str, str]]:
+    segments = build.chain.forks.on_way(_way_of(packet), len(build.programs))
+    return [(build.programs[index], build.banks[index]) for index in segments]

@@ -19,6 +19,7 @@ from tasuki.fabric import (
 from tasuki.forwarding import Register
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build
+from tasuki.shards import Forks
 
 MODEL = SwitchModel("small", 2, 4, 10, 4, 2, 512, 200)
 BUDGET_BYTES = 16
@@ -46,6 +47,8 @@ class Setting:
     copies: tuple[int, ...] = (2,)
     names: str = "abc"
     allows_drops: bool = False
+    has_forks: bool = False
+    """Whether each chain ends with steered shards, and the segment that they lead to."""
     lasting_drains: float = 0.0
     """The share of drains that are still in force when the faults end."""
 
@@ -120,7 +123,11 @@ def first_build(
         )
         for i in range(rng.randint(1, 3))
     )
-    return build_of(rng, Chain(name, service, rng.randint(2, BUDGET_BYTES), segments), [None] * len(segments))
+    forks = Forks(((len(segments), rng.randint(2, 3)),) if setting.has_forks else ())
+    for _, count in forks.spans:
+        segments += tuple(draw_segment(rng, deployment, (), setting) for _ in range(count + 1))
+    chain = Chain(name, service, rng.randint(2, BUDGET_BYTES), segments, forks=forks)
+    return build_of(rng, chain, [None] * len(segments))
 
 
 def edited(

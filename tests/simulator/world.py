@@ -66,7 +66,7 @@ class Weather:
 
 
 class World:
-    KINDS = ("roomy", "tight", "paused", "tight-paused")
+    KINDS = ("roomy", "tight", "paused", "tight-paused", "forked", "tight-forked")
     is_strict = True
     """Links have rates, each port has several flows, controllers use registers, and registers are held to
     `verdicts.py`. Scenarios that are written by hand do without, since they count on their timing."""
@@ -114,7 +114,10 @@ class World:
         turns = ("roomy", "tight", "tight", "paused", "roomy", "tight", "tight", "tight-paused")
         kind = kind or turns[seed // 4 % len(turns)]
         weather = Weather.with_pauses(seed) if "paused" in kind else Weather.of(seed)
-        return cls(seed, weather, log, setting=Setting.of(seed) if "tight" in kind else tenants.ROOMY)
+        setting = Setting.of(seed) if "tight" in kind else tenants.ROOMY
+        return cls(
+            seed, weather, log, setting=replace(setting, has_forks=True) if "forked" in kind else setting
+        )
 
     def run(self) -> None:
         end_s = self.now_s + self.weather.storm_s

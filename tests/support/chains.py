@@ -15,6 +15,7 @@ from tasuki.fabric import CARRIED_HEADER_PREFIX, Refusal, needs_of
 from tasuki.fabric.packing import chain_stages
 from tasuki.shards import ArrayShards, Sharding, TableShards
 from tasuki.shards.choosing import uncuttable
+from tasuki.shards.steering import can_be_steered
 from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
 from tasuki.split import split as search_for_split
 from tasuki.split.carry import abstract, parts_of
@@ -69,6 +70,17 @@ def shard_at_random(program: p4.Program, entries: p4.Entries, random: Random) ->
     return Sharding(tables, arrays)
 
 
+def split_with_steering(program: p4.Program, sharding: Sharding, passes: Collection[Pass]) -> Split:
+    """Have the splitter steer every table that can be. Raises `UnsupportedError` for a refusal."""
+    tables = dict(sharding.tables)
+    for name, table in program.tables().items():
+        if name in tables and can_be_steered(table, program):
+            copied = sum(program.bits(key.field) for key in table.keys if key.kind == "lpm")
+            tables[name] = TableShards(tables[name].count, tables[name].rows_each + copied, is_steered=True)
+    find = partial(search_for_split, time_limit_s=0.02, clock=time.process_time, passes=passes)
+    return _or_raise(find(program, Limits(RMT, 999), sharding=replace(sharding, tables=tables)))
+
+
 def split_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
     """One time in three it is a plain split, whose cuts commit the frame."""
     if random.random() < 1 / 3:
@@ -98,7 +110,10 @@ def split_as_an_edit(program: p4.Program, random: Random, passes: Collection[Pas
     find = partial(search_for_split, limits=limits, time_limit_s=0.02, clock=time.process_time, passes=passes)
     earlier = find(before_an_edit(program, random), solver=random.choice(["default", "default", "plain"]))
     previous = earlier if isinstance(earlier, Split) else None
-    found = find(program, previous=previous, improve=random.random() < 0.2)
+    return _or_raise(find(program, previous=previous, improve=random.random() < 0.2))
+
+
+def _or_raise(found: Split | Refusal) -> Split:
     if isinstance(found, Refusal):
         reason = found.reasons[0]
         raise (RuntimeError if reason.code == "internal_error" else UnsupportedError)(reason.message)
@@ -138,11 +153,15 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
             else math.inf
         )
         left = [(port, frame)]
-        for segment, switch in zip(split.segments, chain, strict=True):
-            outcomes = [each for sent in left for each in switch.process_copies(*sent, now_us=number)]
+        for first in split.forks.on_way(0, len(chain)):
+            outcomes = []
+            for at, sent in left:
+                switch, in_port = (chain[first + at], 0) if first else (chain[0], at)
+                outcomes += switch.process_copies(in_port, sent, now_us=number)
+            segment, ports = split.segments[first], len(split.forks.following(first))
             left = [(each.port, each.frame) for each in outcomes if not each.dropped]
-            for outcome in outcomes if switch is not chain[-1] else ():
-                if not outcome.dropped and (fault := _link_fault(segment, outcome, longest_bytes)):
+            for outcome in outcomes if first < len(chain) - 1 else ():
+                if not outcome.dropped and (fault := _link_fault(segment, ports, outcome, longest_bytes)):
                     return [f"packet {number} {fault}"]
         if left != expected:
             found.append(f"packet {number} left as {left}, not as {expected}")
@@ -169,8 +188,8 @@ def _miscounts_bytes(program: p4.Program, counted: dict, due: p4.State) -> bool:
     return any(counted[cell] != due.octets[cell] for cell in own)
 
 
-def _link_fault(segment: Segment, outcome: p4.Outcome, longest_bytes: float) -> str | None:
-    if outcome.port != 0:
+def _link_fault(segment: Segment, ports: int, outcome: p4.Outcome, longest_bytes: float) -> str | None:
+    if outcome.port >= ports:
         return f"was sent on by port {outcome.port}"
     declared = sum(size for name, size in outcome.emitted if name.startswith(CARRIED_HEADER_PREFIX))
     added = len(outcome.frame) - longest_bytes

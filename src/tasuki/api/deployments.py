@@ -161,13 +161,18 @@ class Version(Document):
 
 
 class Route(Document):
-    """Segment i runs at `path[runs[i]]`. A backup has share 0."""
+    """Segment i runs at `path[runs[i]]`. A backup has share 0.
+
+    With steered shards there is a route for each `way`. It runs one of a table's shards, which all name that
+    visit.
+    """
 
     from_port: int = Field(alias="from")
     to_port: int = Field(alias="to")
     share: float
     path: tuple[str, ...]
     runs: tuple[int, ...]
+    way: int = 0
 
 
 class Routes(Document):

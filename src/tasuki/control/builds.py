@@ -43,7 +43,7 @@ from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.place.reserve import memory_faults
 from tasuki.rollout import Build, Compiled, CompileJob
-from tasuki.shards import ArrayShards, Sharding, sharded_program
+from tasuki.shards import ArrayShards, Sharding, program_for_banks
 from tasuki.split import (
     Segment,
     Split,
@@ -135,7 +135,7 @@ def compile_version(
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", f"A switch could not load its entries: {error}"),))
     fits_beside = partial(
-        _fits_beside, sharded_program(program, result.sharding), result.sharding, blobs, written_rows or {}
+        _fits_beside, program_for_banks(program, result.sharding), result.sharding, blobs, written_rows or {}
     )
     segments = tuple(
         ChainSegment(
@@ -235,7 +235,7 @@ def _split(
         previous=previous,
         improve=job.improve,
         try_segment=targets.compile,
-        sharding=sharding_for(program, job.limits, None if job.improve else previous, registers),
+        sharding=sharding_for(program, job.limits, None if job.improve else previous, registers, steers=True),
         renames_array_users=True,
     )
 

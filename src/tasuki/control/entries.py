@@ -30,6 +30,7 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
 from tasuki.entries.documents import read_runs
+from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.items import encode
 from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.merging import Edit, Merged, Mode
@@ -259,9 +260,10 @@ class Entries:
         return found
 
     async def shard_finder(
-        self, deployment: Deployment, release: Release, tables: Set[str]
+        self, deployment: Deployment, release: Release, excerpt: Excerpt
     ) -> Callable[[str, bytes], int]:
-        """Return what says, for some tables of a release that serves, which shard has the row with a key."""
+        """Give an excerpt its directories, and return what says which shard has a row of its large tables."""
+        tables = excerpt.large_tables
         build, writes = release.build, self._writer.deployment(deployment.id)
         if tables.isdisjoint(build.sharding.tables):
             return lambda _table, _key: 0
@@ -269,6 +271,7 @@ class Entries:
             if each.source is writes.logs.get(build.lineage) and each.tables == build.sharding.tables:
                 await self._give_base(writes, each)
                 await in_steps(each.open(tables))
+                excerpt.directories = each.directories(tables)
                 return each.shard_of
         raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
 

@@ -4,7 +4,7 @@ Which rows a packet meets shows only as it runs. So an excerpt begins with no ro
 each lookup that it could not answer. Once the leader has answered those, the packets are run again.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -40,6 +40,8 @@ class Excerpt(View):
         whole.listed += sum(map(len, contents.spaces.values()))
         super().__init__(whole.schema, contents)
         self.unanswered: set[Lookup] = set()
+        self.directories: Mapping[str, tuple[p4.Entry, ...]] = {}
+        """For each large table that is steered, the rows of its directory."""
         self._answers: dict[Lookup, _Hit | None] = {}
 
     def entries(self, tables: Iterable[str]) -> p4.Entries:
@@ -81,6 +83,10 @@ class ExcerptRows(IndexedRows):
 
     def find(self, key: tuple[int, ...]) -> p4.Entry | None:
         return self._excerpt.look_up((self._table, key), self._shard)
+
+    @property
+    def directory(self) -> tuple[p4.Entry, ...]:
+        return self._excerpt.directories.get(self._table, ())
 
     def of_shard(self, shard: int) -> "ExcerptRows":
         return ExcerptRows(self._excerpt, self._table, shard)

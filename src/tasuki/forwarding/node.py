@@ -1,6 +1,7 @@
 """What a node, switch or endpoint, is told and what it reports."""
 
 import enum
+from bisect import bisect_right
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -107,7 +108,9 @@ class NodeRoutes:
     growth_bytes: int = 0
     """The most that the program can add to a packet."""
     segment_hosts: tuple[tuple[str, ...], ...] = ()
-    """By segment, the switches that may run it. Only they are told, and only if packets can grow."""
+    """By step of a pass, the switches that may run it. Only they are told, and only if packets can grow."""
+    further_shards: tuple[int, ...] = ()
+    """The segments that a packet runs instead of the one before them, and so in the same step."""
     twinned_segments: frozenset[int] = frozenset()
     """Those of this switch's segments that have no registers, and a copy on another switch."""
     ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
@@ -127,7 +130,10 @@ class NodeRoutes:
 
     def step_of(self, run: Run) -> int:
         """Returns how many segments a packet has run before this one, in all its passes."""
-        return run.earlier_passes * len(self.segment_hosts) + run.segment
+        return run.earlier_passes * len(self.segment_hosts) + self.step_in_a_pass(run)
+
+    def step_in_a_pass(self, run: Run) -> int:
+        return run.segment - bisect_right(self.further_shards, run.segment)
 
     def nodes_before(self, step: int) -> tuple[str, ...]:
         """Returns the nodes that may have made the packets which come to a step."""

@@ -34,6 +34,8 @@ def spread(
     overloaded: Routing,
 ) -> tuple[Route, ...] | None:
     """Returns paths that overload no link, for `route` to keep. Registers stay where it has put them."""
+    if chain.forks:  # The linear programme knows only chains without forks.
+        return None
     traffic, host_prices, writes = Traffic(chain), [], []
     for segment, usable in zip(chain.segments, hosts, strict=True):
         if segment.registers:

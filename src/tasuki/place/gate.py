@@ -104,9 +104,11 @@ def _meets_the_segments(chain: Chain, placement: Placement, route: Route) -> boo
     """Whether a route runs the segments in order, one in a visit. Only a backup may miss an owner."""
     if route.share < 0 or len(route.runs) != len(chain.segments):
         return False
-    if not all(earlier < later for earlier, later in pairwise((-1, *route.runs, len(route.path)))):
+    visits = {index: route.runs[index] for index in chain.forks.on_way(route.way, len(route.runs))}
+    if not all(earlier < later for earlier, later in pairwise((-1, *visits.values(), len(route.path)))):
         return False
-    for segment, copies, visit in zip(chain.segments, placement.copies, route.runs, strict=True):
+    for index, visit in visits.items():
+        segment, copies = chain.segments[index], placement.copies[index]
         allowed = copies[:1] if segment.registers and route.share else copies
         if all(copy.switch != route.path[visit] for copy in allowed):
             return False
@@ -251,7 +253,8 @@ def _demand_faults(chain: Chain, placement: Placement) -> Iterator[Reason]:
     for (from_port, to_port), routes in by_pair.items():
         flow = f"port {from_port} to port {to_port}"
         hops = max((len(route.path) for route in routes), default=0)
-        if abs(sum(route.share for route in routes) - 1) > _SHARE_TOLERANCE:
+        lacks_a_way = {route.way for route in routes} != set(chain.forks.ways)
+        if lacks_a_way or abs(sum(route.share for route in routes) - 1) > _SHARE_TOLERANCE:
             yield Reason("no_path", f"The routes from {flow} do not carry all its demand.", subjects=(flow,))
         elif limit is not None and hops > limit:
             message = f"A route from {flow} has {hops} hops, and max_hops is {limit}."
@@ -286,7 +289,8 @@ def _capacity_faults(
 def _loads(placed: Placed | None) -> dict[_Link, defaultdict[int | None, float]]:
     """Each link's load by ingress port. What is reserved beyond that is under None.
 
-    That is for register writes, and for the way back from the last segment to the first.
+    That is for register writes, for the way back to the first segment, and for packets that all take one
+    shard.
     """
     loads: dict[_Link, defaultdict[int | None, float]] = defaultdict(lambda: defaultdict(float))
     if placed is None:

@@ -22,6 +22,7 @@ from tasuki.fabric.cost import array_blocks
 from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
+from tasuki.shards import Forks
 from tasuki.split.result import Split
 
 Load = Mapping[tuple[str, str], float]
@@ -89,6 +90,7 @@ class Chain:
     warnings: tuple[Reason, ...] = ()
     growth_bytes: tuple[int, int] = (0, 0)
     frame_limit_bytes: int | None = None
+    forks: Forks = field(default_factory=Forks)
 
     def tenant_mtu_bytes(self, mtu_bytes: int) -> int:
         """Return the longest frame that may enter, on a fabric of this MTU."""
@@ -139,7 +141,7 @@ class Chain:
         )
         metadata_bytes = TAG_BYTES + split.carried_bytes + split.envelope_bytes
         chain = cls(name, service, metadata_bytes, segments, passes, split.warnings, split.growth_bytes)
-        return replace(chain, frame_limit_bytes=split.frame_limit_bytes)
+        return replace(chain, frame_limit_bytes=split.frame_limit_bytes, forks=split.forks)
 
 
 @dataclass(frozen=True, slots=True)
@@ -166,13 +168,17 @@ Copies = tuple[tuple[Copy, ...], ...]
 
 @dataclass(frozen=True, slots=True)
 class Route:
-    """Switches visited from port to port; segment i runs at `path[runs[i]]`. A backup has share 0."""
+    """Switches visited from port to port; segment i runs at `path[runs[i]]`. A backup has share 0.
+
+    A chain with forks has a route for each `way`. There the segments of one fork all name the same visit.
+    """
 
     from_port: int
     to_port: int
     share: float
     path: tuple[str, ...]
     runs: tuple[int, ...]
+    way: int = 0
 
 
 @dataclass(frozen=True, slots=True)

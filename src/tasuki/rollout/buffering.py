@@ -349,7 +349,8 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
                     case Run(segment=segment) if segment == last_segment:
                         yield Wait(node, index, group, Deliver(group))
                     case Run(segment=segment, earlier_passes=earlier):
-                        yield Wait(node, index, group, Run(segment + 1, earlier_passes=earlier))
+                        following = release.chain.forks.following(segment)[group]
+                        yield Wait(node, index, group, Run(following, earlier_passes=earlier))
                     case Resume() as resume if goal := goals[node, resume]:
                         yield Wait(node, index, group, goal)
 

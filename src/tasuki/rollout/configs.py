@@ -253,6 +253,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         senders=_sender_rules(state) if node in generation.invited else (),
         growth_bytes=chain.greatest_growth_bytes,
         segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
+        further_shards=chain.forks.further_shards if bindings else (),
         twinned_segments=frozenset(
             index
             for index, each in bindings.items()
@@ -268,12 +269,13 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
 
 @cached_while_alive
 def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str, ...], ...]:
+    forks = release.chain.forks
     hosts: list[set[str]] = [set() for _ in release.chain.segments]
     for node, entries in generation.routing.entries.items():
         for entry in entries:
             if isinstance(entry.action, Run):
-                hosts[entry.action.segment].add(node)
-    return tuple(tuple(sorted(each)) for each in hosts)
+                hosts[forks.beside(entry.action.segment).start].add(node)
+    return tuple(tuple(sorted(hosts[segment])) for segment in forks.on_way(0, len(hosts)))
 
 
 @cached_while_alive

@@ -89,7 +89,8 @@ def explicit_routes(chain: Chain, routing: Routing) -> ExplicitRoutes:
             holders = routing.holders.get(register, ())
             hosts.append(holders[:1] if register in routing.cells_only else holders)
         else:
-            hosts.append(tuple(sorted({route.path[route.runs[index]] for route in routes})))
+            own = (route for route in routes if chain.forks.is_on(route.way, index))
+            hosts.append(tuple(sorted({route.path[route.runs[index]] for route in own})))
     return ExplicitRoutes(_shape_of(chain), tuple(hosts), routes, routing.side_paths, routing.load)
 
 

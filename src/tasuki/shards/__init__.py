@@ -4,9 +4,11 @@
 sharding     what is cut, and into how many shards of which size
 choosing     the sharding that a program needs on some models of switch
 tables       a table becomes a row of shards, of which the first that hits wins
+steering     or else it gets a directory, which sends a packet to its one shard
+forks        the segments of which a packet then runs only one
 arrays       an array becomes slices, of which the index picks one
 outlining    an action's statements become tables of their own, which may lie on other switches
-rewriting    all three, for a program
+rewriting    all of that, for a program
 placement    which shard has which row
 dividing     a file's entries, or a log's changes, by shard
 ```
@@ -16,7 +18,8 @@ Only segments, their banks and their feeds have shards. All that is stored or sh
 
 from tasuki.shards.choosing import MOST_SHARDS, choose_sharding
 from tasuki.shards.dividing import Divider, sharded_entries, sharded_presets
-from tasuki.shards.rewriting import sharded_program
+from tasuki.shards.forks import Forks
+from tasuki.shards.rewriting import program_for_banks, sharded_program
 from tasuki.shards.sharding import UNSHARDED, ArrayShards, Sharding, Slice, TableShards, shard_name
 
 __all__ = [
@@ -24,10 +27,12 @@ __all__ = [
     "UNSHARDED",
     "ArrayShards",
     "Divider",
+    "Forks",
     "Sharding",
     "Slice",
     "TableShards",
     "choose_sharding",
+    "program_for_banks",
     "shard_name",
     "sharded_entries",
     "sharded_presets",

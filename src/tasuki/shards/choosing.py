@@ -14,6 +14,7 @@ from tasuki.fabric import SwitchModel
 from tasuki.fabric.cost import array_need, table_blocks
 from tasuki.p4.metering.rates import rates_table_of
 from tasuki.shards.sharding import UNSHARDED, ArrayShards, Sharding, TableShards
+from tasuki.shards.steering import can_be_steered
 
 MOST_SHARDS = 256
 """Of one table or array."""
@@ -28,6 +29,7 @@ def choose_sharding(
     *,
     earlier: Sharding = UNSHARDED,
     registers: Mapping[str, ArrayShards] | None = None,
+    steers: bool = False,
 ) -> Sharding:
     """Cut for the `usual` model. A table keeps its `earlier` shards, and so their hosts, if they still do.
 
@@ -38,7 +40,7 @@ def choose_sharding(
     for name, table in program.tables().items():
         if name in fixed or any(_holds_table(model, table, program) for model in models):
             continue
-        if shards := _table_shards(table, program, usual, earlier.tables.get(name)):
+        if shards := _table_shards(table, program, usual, earlier.tables.get(name), steers=steers):
             tables[name] = shards
     arrays: dict[str, ArrayShards] = {}
     were_cut = any(each.count > 1 for each in (registers or {}).values())
@@ -80,22 +82,25 @@ def _holds_table(model: SwitchModel, table: p4.Table, program: p4.Program) -> bo
 
 
 def _table_shards(
-    table: p4.Table, program: p4.Program, model: SwitchModel, earlier: TableShards | None
+    table: p4.Table, program: p4.Program, model: SwitchModel, earlier: TableShards | None, *, steers: bool
 ) -> TableShards | None:
-    most_rows = _most_that_fit(
-        table.max_size, lambda n: _holds_table(model, replace(table, max_size=n), program)
-    )
+    """A steered shard also has the prefixes that reach into it from earlier shards, one of each length."""
+    size = table.max_size
+    most_rows = _most_that_fit(size, lambda n: _holds_table(model, replace(table, max_size=n), program))
+    prefix_bits = sum(program.bits(key.field) for key in table.keys if key.kind == "lpm")
+    is_steered = steers and can_be_steered(table, program) and most_rows > 2 * prefix_bits
+    copied = prefix_bits if is_steered else 0
     if not most_rows:
         return None
     if (
         earlier
-        and earlier.rows_each <= most_rows
-        and -(-table.max_size // earlier.rows_each) == earlier.count
+        and copied < earlier.rows_each <= most_rows
+        and -(-size // (earlier.rows_each - copied)) == earlier.count
     ):
-        return earlier
-    count = -(-table.max_size // most_rows)
-    share = -(-table.max_size // count)
-    return TableShards(count, min(most_rows, share + _SPARE_DEVIATIONS * isqrt(share)))
+        return replace(earlier, is_steered=is_steered)
+    count = -(-size // (most_rows - copied))
+    share = -(-size // count)
+    return TableShards(count, min(most_rows, copied + share + _SPARE_DEVIATIONS * isqrt(share)), is_steered)
 
 
 # Arrays

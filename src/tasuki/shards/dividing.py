@@ -1,7 +1,9 @@
 """Divides what a whole table or array is given among its shards: a bank's entries, or a log's changes."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import chain, islice
 
@@ -11,11 +13,14 @@ from tasuki.entries.excerpts import ExcerptRows
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows, as_rows
 from tasuki.entries.rows import Steps
 from tasuki.memo import recall
-from tasuki.shards.placement import AtHome, InOrder, Order
-from tasuki.shards.sharding import ArrayShards, Sharding, TableShards, shard_name
+from tasuki.shards.placement import AtHome, InOrder, Order, order_of
+from tasuki.shards.sharding import ArrayShards, Sharding, TableShards, holders_of_the_default, shard_name
+from tasuki.shards.steering import directory_name
 from tasuki.shards.tables import passing_on
 
 _CHANGES_IN_A_STEP = 500
+
+_Directory = tuple[p4.Entry, ...]
 
 
 def sharded_entries(
@@ -26,7 +31,7 @@ def sharded_entries(
     for name, shards in sharding.tables.items():
         for number, held in enumerate(_divided_rows(entries.of(name), signatures[name], shards)):
             if held.rows or held.default:
-                tables[shard_name(name, number)] = held
+                tables[_part_name(name, shards, number)] = held
     return p4.Entries(tables, sharded_presets(entries.presets, sharding))
 
 
@@ -42,52 +47,94 @@ def sharded_presets(
     return presets
 
 
+def _part_name(table: str, shards: TableShards, number: int) -> str:
+    """Name one of a table's shards, or the directory that comes after them."""
+    return shard_name(table, number) if number < shards.count else directory_name(table)
+
+
 def _divided_rows(
     held: p4.TableEntries, table: p4.TableSignature, shards: TableShards
 ) -> Iterator[p4.TableEntries]:
+    """Yield each shard's entries, and then the directory's."""
+    order, rows = order_of(table, shards), held.rows
+    if isinstance(rows, ExcerptRows):  # A packet visits one steered shard, so each may stand for the table.
+        parts = [
+            p4.TableEntries(rows if shards.is_steered else rows.of_shard(n)) for n in range(shards.count)
+        ]
+        directory = rows.directory
+    elif isinstance(rows, PackedRows):
+        chunks, directory = _divided_chunks(rows.packed.chunks, table, order)
+        parts = [p4.TableEntries(as_rows(each, table)) for each in chunks]
+    else:
+        parts, directory = _divided_one_by_one(rows, table, order)
+    with_default, passing = holders_of_the_default(table.name, shards), passing_on(shards)
+    for number, part in enumerate(parts):
+        has_default = shard_name(table.name, number) in with_default
+        yield replace(part, default=held.default if has_default else passing if table.has_selector else None)
+    yield p4.TableEntries(directory)
+
+
+def _shards_by_key(
+    positions: Mapping[bytes, bytes], order: Order
+) -> tuple[dict[bytes, list[int]], _Directory]:
+    """Say which shards have each of a table's rows, given their positions by key."""
+    boundaries = order.boundaries_of(positions.values())
+    shards = {key: [bisect_right(boundaries, position)] for key, position in positions.items()}
+    for number, boundary in enumerate(boundaries, 1):
+        for key in filter(shards.__contains__, order.reaching_into(boundary)):
+            shards[key].append(number)
+    return shards, order.directory(boundaries)
+
+
+def _divided_one_by_one(
+    rows: Sequence[p4.Entry], table: p4.TableSignature, order: Order
+) -> tuple[list[p4.TableEntries], _Directory]:
     """A row keeps its order in the whole table, by which it is ranked against rows that move in later."""
-    order = Order(table, shards)
-    if isinstance(held.rows, PackedRows | ExcerptRows):
-        if isinstance(held.rows, PackedRows):
-            parts = [as_rows(each, table) for each in _divided_chunks(held.rows.packed.chunks, table, order)]
-        else:
-            parts = list(map(held.rows.of_shard, range(shards.count)))
-        yield from (*map(p4.TableEntries, parts[:-1]), p4.TableEntries(parts[-1], held.default))
-        return
-    positions = [order.position(items.row_key(row.match, row.priority), n) for n, row in enumerate(held.rows)]
-    orders: list[list[int]] = [[] for _ in range(shards.count)]
-    for row_order, shard in enumerate(order.shards_of(positions)):
-        orders[shard].append(row_order)
-    for own in orders:
-        default = held.default if own is orders[-1] else passing_on(shards) if table.has_selector else None
-        rows = tuple(held.rows[row_order] for row_order in own)
-        yield p4.TableEntries(rows, default, tuple(own) if table.has_priorities else ())
+    places: dict[bytes, int] = {}
+    for place, row in enumerate(rows):
+        places.setdefault(items.row_key(row.match, row.priority), place)
+    shards, directory = _shards_by_key({key: order.position(key, n) for key, n in places.items()}, order)
+    orders: list[list[int]] = [[] for _ in range(order.shards.count)]
+    for key, place in places.items():
+        for number in shards[key]:
+            orders[number].append(place)
+    parts = [
+        p4.TableEntries(
+            tuple(rows[place] for place in own), orders=tuple(own) if table.has_priorities else ()
+        )
+        for own in orders
+    ]
+    return parts, directory
 
 
-def _divided_chunks(chunks: Sequence[Chunk], table: p4.TableSignature, order: Order) -> list[list[Chunk]]:
+def _divided_chunks(
+    chunks: Sequence[Chunk], table: p4.TableSignature, order: Order
+) -> tuple[list[list[Chunk]], _Directory]:
     """Return each shard's part of every chunk. While all rows are at home, only new chunks are opened."""
 
-    def parts_of(chunk: Chunk, shard_of: Callable[[bytes], int]) -> dict[int, Chunk]:
+    def parts_of(chunk: Chunk, shards_of: Callable[[bytes], Iterable[int]]) -> dict[int, Chunk]:
         columns: dict[int, tuple[list[bytes], list[bytes]]] = defaultdict(lambda: ([], []))
         for key, value in chunk.items():
-            keys, values = columns[shard_of(key)]
-            keys.append(key)
-            values.append(value)
+            for number in shards_of(key):
+                keys, values = columns[number]
+                keys.append(key)
+                values.append(value)
         return {number: Chunk.of(*each) for number, each in columns.items()}
 
     def at_home(chunk: Chunk) -> dict[int, Chunk]:
-        dividing, inputs = partial(parts_of, chunk, order.home), (table.keys, order.shards.count)
+        dividing = partial(parts_of, chunk, lambda key: (order.home(key),))
+        inputs = table.keys, order.shards.count, order.shards.is_steered
         return recall("chunk by shard", chunk, inputs, dividing, size_bytes=2 * len(chunk.compressed))
 
     def by_shard(divided: Sequence[Mapping[int, Chunk]]) -> list[list[Chunk]]:
         return [[each[number] for each in divided if number in each] for number in range(order.shards.count)]
 
-    found = by_shard(list(map(at_home, chunks)))
-    if all(sum(chunk.count for chunk in own) <= order.shards.rows_each for own in found):
-        return found
-    every_key = list(PackedItems(chunks))
-    shards = dict(zip(every_key, order.shards_of([order.position(key, 0) for key in every_key]), strict=True))
-    return by_shard([parts_of(chunk, shards.__getitem__) for chunk in chunks])
+    if not order.needs_all_rows:
+        found = by_shard(list(map(at_home, chunks)))
+        if all(sum(chunk.count for chunk in own) <= order.room for own in found):
+            return found, order.directory(order.boundaries_of(()))
+    shards, directory = _shards_by_key({key: order.position(key, 0) for key in PackedItems(chunks)}, order)
+    return by_shard([parts_of(chunk, shards.__getitem__) for chunk in chunks]), directory
 
 
 def _divided_cells(name: str, cells: Mapping[int, int], shards: ArrayShards) -> dict[str, dict[int, int]]:
@@ -106,7 +153,8 @@ class Divider:
     """
 
     def __init__(self, table: p4.TableSignature, shards: TableShards, base: Mapping[bytes, bytes]) -> None:
-        self._order, self._base = Order(table, shards), base
+        self._order, self._base = order_of(table, shards), base
+        self._name_of = partial(_part_name, table.name, shards)
         self._rows: AtHome | InOrder = AtHome(self._order)
         self._opening = self._read_base()
 
@@ -119,10 +167,21 @@ class Divider:
         """Once it is open, say which shard has a row of a table without priorities."""
         return self._rows.shard_of(key) if isinstance(self._rows, InOrder) else self._order.home(key)
 
+    @property
+    def directory(self) -> _Directory:
+        """Once it is open, the rows of the directory."""
+        return self._order.directory(self._rows.boundaries)
+
     def divide(
         self, changes: Sequence[Change], earlier: Callable[[], Iterable[Change]]
-    ) -> Steps[dict[int, list[Change]]]:
+    ) -> Steps[dict[str, list[Change]]]:
         """Return changes by shard. `earlier` gives changes with the same sum as all that it has divided."""
+        divided = yield from self._by_number(changes, earlier)
+        return {self._name_of(number): own for number, own in divided.items()}
+
+    def _by_number(
+        self, changes: Sequence[Change], earlier: Callable[[], Iterable[Change]]
+    ) -> Steps[dict[int, list[Change]]]:
         yield from self.open()
         if isinstance(self._rows, AtHome):
             divided = yield from _divided(self._rows, changes)

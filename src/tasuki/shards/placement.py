@@ -10,24 +10,31 @@ interval of that order. Two promises follow.
 - **Any `max_size` rows fit.** The hash gives a row its *home*. Where a home has too many, the intervals'
   boundaries give way, and rows move to the neighbouring shards.
 
+A steered table's positions are the coordinates of `steering`, and its directory has the boundaries.
+
 Banks hold rows by this rule, so a change to it needs a new `COMPILER_VERSION`.
 """
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import partial
+from functools import lru_cache, partial
 
 from sortedcontainers import SortedList
 from xxhash import xxh3_64_digest
 
+from tasuki import p4
 from tasuki.entries import Change, items
 from tasuki.p4 import TableSignature
 from tasuki.shards.sharding import TableShards
+from tasuki.shards.steering import CRC_BITS, Coordinates, to_shard
 
 _HASH_BYTES, _RANK_BYTES, _ORDER_BYTES = 8, 4, 8
 _KEY_OFFSET = _HASH_BYTES + _RANK_BYTES + _ORDER_BYTES
 _HIGHEST_RANK = (1 << 8 * _RANK_BYTES) - 1
-_AFTER_ALL = b"\xff" * (_KEY_OFFSET + 1)
+_AFTER_ALL = b"\xff" * 256
+_LENGTH_BYTES = 2
+
+Items = dict[bytes, bytes]
 
 
 class Order:
@@ -35,6 +42,11 @@ class Order:
 
     def __init__(self, table: TableSignature, shards: TableShards) -> None:
         self.shards = shards
+        self.room = shards.rows_each
+        """How many rows of its own a shard may have."""
+        self.key_offset = _KEY_OFFSET
+        self.needs_all_rows = False
+        """Whether a shard has more than the rows whose home it is, even while none is full."""
         self._has_priorities = table.has_priorities
         self._are_exact = [key.kind == "exact" for key in table.keys]
         self._is_exact = all(self._are_exact)
@@ -64,18 +76,85 @@ class Order:
 
         Each begins where its home does, unless the shards before it or from it on would then have too many.
         """
-        found, start, total, room = [], 0, len(positions), self.shards.rows_each
+        found, start, total, room = [b""], 0, len(positions), self.room
         for number, home in enumerate(self._home_boundaries, 1):
             earliest = max(start, total - (self.shards.count - number) * room)
-            start = min(max(count_before(home), earliest), start + room)
-            found.append(positions[start] if start < total else _AFTER_ALL)
-        return found
+            start = min(max(at_home := count_before(home), earliest), start + room)
+            if start == at_home:
+                found.append(max(home, found[-1]))
+            else:
+                found.append(positions[start] if start < total else _AFTER_ALL)
+        return found[1:]
 
-    def shards_of(self, positions: Sequence[bytes]) -> list[int]:
-        """Return the shard of each of a table's rows."""
+    def boundaries_of(self, positions: Iterable[bytes]) -> list[bytes]:
         in_order = sorted(positions)
-        boundaries = self.boundaries(in_order, partial(bisect_left, in_order))
-        return [bisect_right(boundaries, position) for position in positions]
+        return self.boundaries(in_order, partial(bisect_left, in_order))
+
+    def reaching_into(self, boundary: bytes) -> Sequence[bytes]:
+        """List the keys that rows could have if they lie before a boundary, and its shard needs them too."""
+        return ()
+
+    def directory(self, boundaries: Sequence[bytes]) -> tuple[p4.Entry, ...]:
+        return ()
+
+
+class _SteeredOrder(Order):
+    """A packet visits only the last shard that begins at or before its coordinate.
+
+    Any row that it matches begins no later. If that lies in an earlier shard, it also matches the coordinate
+    at which the packet's shard begins. So each shard gets a copy of the few rows that do.
+    """
+
+    def __init__(self, table: TableSignature, shards: TableShards) -> None:
+        super().__init__(table, shards)
+        self._key_count = len(table.keys)
+        self._coordinates = coordinates = Coordinates(table.keys)
+        self._coordinate_bytes = -(-coordinates.bits // 8)
+        self.room = shards.rows_each - coordinates.prefix_bits
+        self.key_offset = self._coordinate_bytes + _LENGTH_BYTES
+        self.needs_all_rows = not coordinates.exact_bits
+        spread_bits = CRC_BITS if coordinates.exact_bits else coordinates.bits
+        firsts = ((number << spread_bits) // shards.count for number in range(1, shards.count))
+        self._home_boundaries = [
+            (first << coordinates.bits - spread_bits).to_bytes(self._coordinate_bytes) for first in firsts
+        ]
+        self._reaching_into = lru_cache(4 * shards.count)(self._find_reaching_into)
+
+    def home(self, key: bytes) -> int:
+        return bisect_right(self._home_boundaries, self._coordinate(items.numbers_in(key)))
+
+    def position(self, key: bytes, order: int) -> bytes:
+        numbers = items.numbers_in(key)
+        length = sum(map(int.bit_count, numbers[1::2])) % (1 << 8 * _LENGTH_BYTES)
+        return self._coordinate(numbers) + length.to_bytes(_LENGTH_BYTES) + key
+
+    def _coordinate(self, numbers: Sequence[int]) -> bytes:
+        values = numbers[2::2]
+        coordinate = self._coordinates.of(values) if len(values) == self._key_count else 0
+        return coordinate.to_bytes(self._coordinate_bytes)
+
+    def reaching_into(self, boundary: bytes) -> Sequence[bytes]:
+        return (
+            self._reaching_into(boundary) if self._coordinates.prefix_bits and boundary != _AFTER_ALL else ()
+        )
+
+    def _find_reaching_into(self, boundary: bytes) -> list[bytes]:
+        matches = self._coordinates.matches_at(int.from_bytes(boundary[: self._coordinate_bytes]))
+        keys = (items.row_key(match, 0) for match in matches)
+        return [key for key in keys if self.position(key, 0) < boundary]
+
+    def directory(self, boundaries: Sequence[bytes]) -> tuple[p4.Entry, ...]:
+        """Each row reaches to the last coordinate, and that of a later shard wins."""
+        rows, last = [], (1 << self._coordinates.bits) - 1
+        for number, boundary in enumerate(boundaries, 1):
+            if boundary != _AFTER_ALL:
+                onward = p4.Range(int.from_bytes(boundary[: self._coordinate_bytes]), last)
+                rows.append(p4.Entry((onward,), (to_shard(self.shards, number),), number))
+        return tuple(reversed(rows))
+
+
+def order_of(table: TableSignature, shards: TableShards) -> Order:
+    return _SteeredOrder(table, shards) if shards.is_steered else Order(table, shards)
 
 
 class AtHome:
@@ -84,10 +163,11 @@ class AtHome:
     def __init__(self, order: Order) -> None:
         self._order = order
         self._counts = [0] * order.shards.count
+        self.boundaries = order.boundaries_of(())
 
     @property
     def is_overfull(self) -> bool:
-        return max(self._counts) > self._order.shards.rows_each
+        return self._order.needs_all_rows or max(self._counts) > self._order.room
 
     def apply(self, changes: Iterable[Change]) -> list[list[Change]]:
         """Return each shard's changes. They are wrong if it `is_overfull` before or after."""
@@ -106,26 +186,49 @@ class InOrder:
         self._order = order
         self._values: dict[bytes, bytes] = {}
         self._positions = SortedList()
-        self._boundaries = order.boundaries(self._positions, self._positions.bisect_left)
+        self.boundaries = order.boundaries_of(())
+        self._copies: list[Items] = [{} for _ in self.boundaries]
 
     def apply(self, changes: Iterable[Change]) -> list[list[Change]]:
-        """Return each shard's changes, with those that move other rows across a boundary."""
+        """Return each shard's changes, with those that move other rows across a boundary.
+
+        After the last shard's come those of the directory.
+        """
         before: dict[bytes, bytes | None] = {}
         after: dict[bytes, bytes | None] = {}
         for change in changes:
             before.setdefault(change.key, self._remove(change.key))
             after[change.key] = None if change.value is None else self._add(change.key, change.value)
-        earlier = self._boundaries
-        self._boundaries = self._order.boundaries(self._positions, self._positions.bisect_left)
-        for old, new in zip(earlier, self._boundaries, strict=True):
+        earlier = self.boundaries
+        self.boundaries = self._order.boundaries(self._positions, self._positions.bisect_left)
+        for old, new in zip(earlier, self.boundaries, strict=True):
             for position in self._positions.irange(min(old, new), max(old, new), inclusive=(True, False)):
-                if (key := position[_KEY_OFFSET:]) not in after:
+                if (key := position[self._order.key_offset :]) not in after:
                     before[key] = after[key] = position
-        return self._differences(before, earlier, after)
+        divided = self._differences(before, earlier, after)
+        for number, boundary in enumerate(self.boundaries):
+            copies = {
+                key: self._values[key] for key in self._order.reaching_into(boundary) if key in self._values
+            }
+            ended, begun = _changes_between(self._copies[number], copies)
+            self._copies[number], divided[number + 1] = copies, ended + divided[number + 1] + begun
+        if earlier == self.boundaries:
+            return divided
+        ended, begun = _changes_between(
+            self._directory_items(earlier), self._directory_items(self.boundaries)
+        )
+        return [*divided, ended + begun]
+
+    def _directory_items(self, boundaries: Sequence[bytes]) -> Items:
+        found = {}
+        for row in self._order.directory(boundaries):
+            body = items.encode_body(items.Body((), items.pack_calls(row.calls)))
+            found[items.row_key(row.match, row.priority)] = items.value_of(0, body)
+        return found
 
     def shard_of(self, key: bytes) -> int:
         """The table must have no priorities."""
-        return bisect_right(self._boundaries, self._order.position(key, 0))
+        return bisect_right(self.boundaries, self._order.position(key, 0))
 
     def _remove(self, key: bytes) -> bytes | None:
         if (value := self._values.pop(key, None)) is None:
@@ -145,9 +248,15 @@ class InOrder:
         for key, position in after.items():
             was_at = before[key]
             old = None if was_at is None else bisect_right(earlier, was_at)
-            new = None if position is None else bisect_right(self._boundaries, position)
+            new = None if position is None else bisect_right(self.boundaries, position)
             if old is not None and old != new:
                 divided[old].append(Change(key, None))
             if new is not None:
                 divided[new].append(Change(key, self._values[key], is_new=old != new))
         return divided
+
+
+def _changes_between(old: Items, new: Items) -> tuple[list[Change], list[Change]]:
+    """Return the deletes, and the other changes."""
+    begun = [Change(key, value, key not in old) for key, value in new.items() if old.get(key) != value]
+    return [Change(key, None) for key in old if key not in new], begun

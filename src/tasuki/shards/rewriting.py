@@ -1,4 +1,4 @@
-"""Rewrites a program so that it has shards. It does to every packet what the source does."""
+"""Rewrites a program so that it has shards. A steered table gets only the template of its shards."""
 
 from dataclasses import replace
 
@@ -8,6 +8,7 @@ from tasuki.p4.replication.editing import PipelineEditor
 from tasuki.shards.arrays import choosing_by_branches, choosing_in_actions, sliced
 from tasuki.shards.outlining import SCRATCH_HEADER, Scratch, outlined, uses_any
 from tasuki.shards.sharding import Sharding, shard_name
+from tasuki.shards.steering import add_template
 from tasuki.shards.tables import add_shards
 
 
@@ -32,13 +33,27 @@ def sharded_program(program: p4.Program, sharding: Sharding) -> p4.Program:
     )
 
 
+def program_for_banks(program: p4.Program, sharding: Sharding) -> p4.Program:
+    """Return a program that has the tables of all segments. It is only for reading and writing banks."""
+    sharded = sharded_program(program, sharding)
+    nodes = dict(sharded.ingress.nodes) if sharding.steered else {}
+    for table in sharding.steered:
+        names = (shard_name(table, number) for number in range(sharding.tables[table].count))
+        nodes |= {name: replace(nodes[shard_name(table, 0)], name=name) for name in names}
+    return replace(sharded, ingress=replace(sharded.ingress, nodes=nodes)) if nodes else sharded
+
+
 def _sharded(pipeline: p4.Pipeline, program: p4.Program, sharding: Sharding, scratch: Scratch) -> p4.Pipeline:
     spread = {name: shards for name, shards in sharding.arrays.items() if shards.is_spread}
     tables = [node for node in pipeline.nodes.values() if isinstance(node, p4.Table)]
     for table in tables:
         editor = PipelineEditor(f"shards.{table.name}")
         if shards := sharding.tables.get(table.name):
-            first = add_shards(editor, outlined(editor, table, program.arrays, scratch), shards, scratch)
+            lookup = outlined(editor, table, program.arrays, scratch)
+            if shards.is_steered:
+                first = add_template(editor, lookup, shards, program, scratch)
+            else:
+                first = add_shards(editor, lookup, shards, scratch)
             pipeline = editor.finish_round(pipeline, {table.name: first})
         elif uses_any(table, spread):
             editor.add(outlined(editor, table, spread, scratch))

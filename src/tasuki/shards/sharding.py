@@ -1,7 +1,7 @@
 """What is cut into shards, and how. A build stores this."""
 
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from tasuki.p4 import SHARD_MARK
@@ -20,10 +20,19 @@ class Slice(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class TableShards:
-    """So many shards, each with room for `rows_each`."""
+    """So many shards, each with room for `rows_each`. A packet visits all, unless the table `is_steered`."""
 
     count: int
     rows_each: int
+    is_steered: bool = False
+
+
+def holders_of_the_default(table: str, shards: TableShards) -> list[str]:
+    """Name the shards at which a packet that has no row ends up."""
+    return [
+        shard_name(table, number)
+        for number in range(0 if shards.is_steered else shards.count - 1, shards.count)
+    ]
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +65,15 @@ class Sharding:
 
     def __bool__(self) -> bool:
         return bool(self.tables or self.arrays)
+
+    @property
+    def steered(self) -> list[str]:
+        return [name for name, shards in self.tables.items() if shards.is_steered]
+
+    def in_a_row(self, tables: Iterable[str]) -> "Sharding":
+        """Return the same shards, with some tables no longer steered."""
+        changed = {name: replace(self.tables[name], is_steered=False) for name in tables}
+        return replace(self, tables={**self.tables, **changed})
 
     def whole_name(self, name: str) -> str:
         """Return the source's name for a table or an array of a segment."""

@@ -9,7 +9,7 @@ import xxhash
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.p4 import Field
 from tasuki.records import Record
-from tasuki.shards import Sharding
+from tasuki.shards import Forks, Sharding
 
 Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]
@@ -122,6 +122,7 @@ class Split:
     parses_clones_again: bool = False
     packed_into: int = 0
     sharding: Sharding = field(default_factory=Sharding)
+    forks: Forks = field(default_factory=Forks)
 
     def as_a_hint(self) -> "Split":
         """Keep only where a search may start, so that no segment of it is used again unchecked."""

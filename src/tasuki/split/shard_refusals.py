@@ -13,7 +13,8 @@ _MOST_SUBJECTS = 12
 
 def refuse_by_size(program: p4.Program, sharding: Sharding, limits: Limits) -> Refusal | None:
     """Refuse what no shards could fit, before any time is spent on them."""
-    reasons = tuple(_beyond_the_switches(program, limits)) or tuple(_too_many_shards(program, sharding))
+    holding = replace(limits, max_segments=None) if sharding.steered else limits
+    reasons = tuple(_beyond_the_switches(program, holding)) or tuple(_too_many_shards(program, sharding))
     return Refusal(reasons) if reasons else None
 
 

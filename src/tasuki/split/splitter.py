@@ -9,7 +9,7 @@ import gc
 import math
 import re
 import zlib
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
@@ -21,10 +21,19 @@ from tasuki import p4
 from tasuki.entries.banks import dump_bank
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal, SwitchModel, needs_of, table_blocks
-from tasuki.shards import UNSHARDED, ArrayShards, Sharding, choose_sharding, sharded_entries, sharded_program
+from tasuki.shards import (
+    UNSHARDED,
+    ArrayShards,
+    Sharding,
+    choose_sharding,
+    program_for_banks,
+    sharded_entries,
+    sharded_program,
+)
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
+from tasuki.split.forking import Isolation, cannot_fork, forked
 from tasuki.split.naming import names_of_array_users, with_names
 from tasuki.split.packaging import compiled_split, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
@@ -98,6 +107,7 @@ def split(
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
     What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does.
+    A table that is to be steered has its shards in a row if no split is found for that.
     A split that will be edited `renames_array_users`, so that p4c's line numbers change no segment. A plan
     does not, so that its reader finds each use of an array under the source's name.
     """
@@ -109,9 +119,24 @@ def split(
         sharding = sharding_for(program, limits, None if improve else previous)
     if sharding and (refusal := refuse_by_size(program, sharding, limits)):
         return refusal
-    sharded = sharded_program(program, sharding)
     names = names_of_array_users(program) if renames_array_users and not sharding.arrays else {}
-    found = _split(sharded, names, judge, time_limit_s, clock, seed, previous, improve, solver, passes)
+    while True:
+        sharded, steered = sharded_program(program, sharding), sharding.steered
+        found = _split(
+            sharded, names, steered, judge, time_limit_s, clock, seed, previous, improve, solver, passes
+        )
+        if not steered:
+            break
+        unfit = (
+            cannot_fork(found, sharding, limits, has_passes=envelope_bytes > 0)
+            if isinstance(found, Split)
+            else steered
+        )
+        if isinstance(found, Split) and not unfit:
+            found = judge.packed_and_loaded(forked(found, sharding), replays_the_parser=True)
+            if isinstance(found, Split):
+                break
+        sharding = sharding.in_a_row(unfit or steered)
     if isinstance(found, Refusal):
         return of_the_source(found, sharding) if sharding else found
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
@@ -126,10 +151,17 @@ def sharding_for(
     limits: Limits,
     previous: Split | None,
     registers: Mapping[str, ArrayShards] | None = None,
+    *,
+    steers: bool = False,
 ) -> Sharding:
-    """As `choose_sharding`, for the models that the limits allow."""
+    """As `choose_sharding`, for the models that the limits allow.
+
+    A cluster `steers`. A plan does not, since its format has every packet run every segment.
+    """
     earlier = previous.sharding if previous else UNSHARDED
-    return choose_sharding(program, limits.model, limits.larger, earlier=earlier, registers=registers)
+    return choose_sharding(
+        program, limits.model, limits.larger, earlier=earlier, registers=registers, steers=steers
+    )
 
 
 class _Judge:
@@ -149,12 +181,14 @@ class _Judge:
             return proposal
         if proposal.carried_bytes > self.limits.carried_budget_bytes:
             return Refusal((over_budget(proposal.explain(), self.limits),))
-        written = proposal.write()
+        return self.packed_and_loaded(proposal.write(), replays_the_parser=proposal.replays_the_parser)
+
+    def packed_and_loaded(self, written: Split, *, replays_the_parser: bool) -> Split | Refusal:
         for number, segment in enumerate(written.segments):
             if segment.program not in self._packed and not self.limits.any_holds(segment.needs):
                 message = f"Segment {number} of the best split found was not found to pack into a switch."
                 return Refusal((Reason("stages", message, remedy="Shrink its largest tables."),))
-        return self.loaded(written, replays_the_parser=proposal.replays_the_parser)
+        return self.loaded(written, replays_the_parser=replays_the_parser)
 
     def loaded(self, written: Split, *, replays_the_parser: bool) -> Split | Refusal:
         """A switch would find a fault only once it has been emptied, and the version acknowledged."""
@@ -175,6 +209,7 @@ class _Judge:
 def _split(
     program: p4.Program,
     new_names: dict[str, str],
+    steered: Sequence[str],
     judge: _Judge,
     time_limit_s: float,
     clock: Callable[[], float],
@@ -187,7 +222,8 @@ def _split(
     deadline_s, limits = clock() + time_limit_s, judge.limits
     if refusal := _reserved_names(program) or verify(program):
         return refusal
-    if not limits.carving and (whole := _unsplit(program, limits, previous)):
+    needs_the_search = bool(limits.carving or steered)
+    if not needs_the_search and (whole := _unsplit(program, limits, previous)):
         return judge.loaded(whole, replays_the_parser=False)
     program = with_names(program, new_names)
     with _collector_paused():
@@ -195,16 +231,21 @@ def _split(
             return judge.decide(_propose_plainly(program, limits))
         memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
         same = _same_plain_cuts(program, limits, memo.landmarks, usual_bytes) if memo.landmarks else None
-        if same and not limits.carving and isinstance(kept := judge.decide(same), Split):
+        if same and not needs_the_search and isinstance(kept := judge.decide(same), Split):
             return kept
         solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
         compiler_for = partial(
-            _Compiler, program, solve=solve, left_s=lambda: deadline_s - clock(), improves=improve
+            _Compiler,
+            program,
+            solve=solve,
+            left_s=lambda: deadline_s - clock(),
+            improves=improve,
+            isolation=Isolation(steered, limits.model),
         )
         compiled = _or_refusal(
             partial(_propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
         )
-        if solver != "default" or limits.carving:
+        if solver != "default" or needs_the_search:
             return judge.decide(compiled)
         found = _no_worse_than_plain(program, judge, compiled, usual_bytes)
         return _for_jumbo_frames(program, judge, found) if isinstance(found, Split) else found
@@ -303,11 +344,20 @@ class _Compiler:
         solve: Callable[..., search.Solution | Refusal],
         left_s: Callable[[], float],
         improves: bool,
+        isolation: Isolation,
     ) -> None:
         at_first_s = left_s()
         self._abstraction = abstraction = abstract(lower(program), passes)
-        self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction, layouts={}))
-        self._solve = partial(solve, abstraction.problem, measure=self._measure, reprice=self._reprice)
+        self._isolation, laid_out = isolation, cache(partial(parts_of, abstraction, layouts={}))
+        self._parts: Callable[[_Segments], list[Part]] = lambda segments: laid_out(
+            isolation.with_directories_last(segments, abstraction.problem)
+        )
+        self._solve = partial(
+            solve,
+            isolation.with_templates_alone(abstraction.problem),
+            measure=self._measure,
+            reprice=self._reprice,
+        )
         self._witnesses: list[Witness] = []
         self._left_s, self.improves, self.was_misled = left_s, improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
@@ -353,7 +403,9 @@ class _Compiler:
 
     def _reprice(self) -> search.Problem | None:
         witnesses, self._witnesses = self._witnesses, []
-        return self._abstraction.repriced(witnesses) if witnesses else None
+        return (
+            self._isolation.with_templates_alone(self._abstraction.repriced(witnesses)) if witnesses else None
+        )
 
 
 def _propose_plainly(
@@ -396,7 +448,7 @@ def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> t
     """Each segment's entries file. A table keeps its keys and actions, so its entries are the source's."""
     signatures = {name: p4.signature_of(program.tables()[name], program) for name in split.sharding.tables}
     entries = sharded_entries(entries, signatures, split.sharding)
-    program, banks = sharded_program(program, split.sharding), []
+    program, banks = program_for_banks(program, split.sharding), []
     for segment in split.segments:
         registers = {register.name for register in segment.registers}
         banks.append(dump_bank(entries.restrict(set(segment.tables), registers), program))

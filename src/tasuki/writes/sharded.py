@@ -15,7 +15,9 @@ from tasuki.entries import Catalog, Change, Kind, Space
 from tasuki.entries.items import decode_changes, encode
 from tasuki.entries.rows import Steps
 from tasuki.forwarding.feeds import Record
-from tasuki.shards import Divider, TableShards, shard_name
+from tasuki.p4 import Entry
+from tasuki.shards import Divider, TableShards
+from tasuki.shards.sharding import holders_of_the_default
 from tasuki.writes.log import Log
 
 
@@ -47,12 +49,15 @@ class ShardedLog(Log):
             self._dividers[name] = Divider(catalog.schema.tables[name], shards, base)
 
     def open(self, tables: Set[str]) -> Steps[None]:
-        """Prepare for `shard_of` in some tables."""
+        """Prepare for `shard_of` and `directories` in some tables."""
         for name in self.tables.keys() & tables:
             yield from self._dividers[name].open()
 
     def shard_of(self, table: str, key: bytes) -> int:
         return self._dividers[table].shard_of(key) if table in self.tables else 0
+
+    def directories(self, tables: Set[str]) -> dict[str, tuple[Entry, ...]]:
+        return {name: self._dividers[name].directory for name in self.tables.keys() & tables}
 
     def divide(self, through: int) -> Steps[list[Record]]:
         """Return the records that `extend` needs next. The source must not be compacted beyond the last."""
@@ -64,11 +69,12 @@ class ShardedLog(Log):
                 if space.name not in self.tables or space.kind not in (Kind.ROW, Kind.DEFAULT):
                     changes[space] = encoded
                 elif space.kind is Kind.DEFAULT:
-                    changes[_in_shard(space, self.tables[space.name].count - 1)] = encoded
+                    for name in holders_of_the_default(space.name, self.tables[space.name]):
+                        changes[Space(space.kind, name)] = encoded
                 else:
                     earlier = partial(_changes_to, space, records, index)
                     by_shard = yield from self._dividers[space.name].divide(decode_changes(encoded), earlier)
-                    changes |= {_in_shard(space, number): encode(own) for number, own in by_shard.items()}
+                    changes |= {Space(space.kind, name): encode(own) for name, own in by_shard.items()}
             divided.append(Record(records[index].revision, changes))
         return divided
 
@@ -78,10 +84,6 @@ class ShardedLog(Log):
         self.end = through
         for record in records:
             self.append(record)
-
-
-def _in_shard(space: Space, number: int) -> Space:
-    return Space(space.kind, shard_name(space.name, number))
 
 
 def _changes_to(space: Space, records: Sequence[Record], count: int) -> Iterator[Change]:

@@ -193,8 +193,8 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
 def _path(route: api.Route) -> Text:
     visits = []
     for at, switch in enumerate(route.path):
-        segments = ",".join(str(segment) for segment, where in enumerate(route.runs) if where == at)
-        visits.append(plain(f"{switch}[{segments}]", "bold") if segments else plain(switch))
+        here = [segment for segment, where in enumerate(route.runs) if where == at]
+        visits.append(plain(f"{switch}[{here[route.way % len(here)]}]", "bold") if here else plain(switch))
     return Text(" ").join(visits)
 
 

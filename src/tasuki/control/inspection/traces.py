@@ -122,7 +122,7 @@ async def answer_from_snapshot(
 
         async def take_excerpt(release: Release) -> View:
             excerpt, whole = (await leader.entries.read(deployment.name, pick, of=release)).found
-            shard_of = await leader.entries.shard_finder(deployment, release, excerpt.large_tables)
+            shard_of = await leader.entries.shard_finder(deployment, release, excerpt)
             taken.append((excerpt, whole, shard_of))
             return excerpt
 

@@ -35,16 +35,17 @@ class Shortage:
 
 def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dict[int, int]:
     """For each port with demand, counts the switch visits of its longest route on the best of these hosts."""
-    traffic, visits = Traffic(chain), {}
+    traffic, visits = Traffic(chain), dict[int, int]()
     for port, demands in traffic.mbps.items():
         if not demands:
             continue
-        reached = {traffic.endpoints[port]: 0}
-        for segment, copies in zip(chain.segments, hosts, strict=True):
-            active = copies[:1] if segment.registers else copies
-            reached = {host: _hops_to(view, reached, [host]) for host in active}
         goals = [traffic.endpoints[to_port] for to_port in demands]
-        visits[port] = _hops_to(view, reached, goals) - 1
+        for way in chain.forks.ways:
+            reached = {traffic.endpoints[port]: 0}
+            for index in chain.forks.on_way(way, len(hosts)):
+                active = hosts[index][:1] if chain.segments[index].registers else hosts[index]
+                reached = {host: _hops_to(view, reached, [host]) for host in active}
+            visits[port] = max(visits.get(port, 0), _hops_to(view, reached, goals) - 1)
     return visits
 
 
@@ -119,21 +120,25 @@ class Chooser:
 
     def _lay_chain(self, mbps: Mbps, price: Callable[[int], Vector]) -> Shortage | None:
         """Takes one host for each segment, for the least hops of this demand plus prices."""
-        prices = [price(segment) for segment in range(len(self._copies))]
-        for segment, row in enumerate(prices):
+        segments = self._chain.forks.on_way(0, len(self._copies))
+        prices = [price(segment) for segment in segments]
+        for segment, row in zip(segments, prices, strict=True):
             if not np.isfinite(row).any():
                 return Shortage(segment, len(self._copies[segment]))
         arrival, onward = self._cheapest_ends(mbps, prices)
-        for segment in range(len(onward)):
+        for step, segment in enumerate(segments):
             # The segments before have taken room. Working the rest out again pays only if every hop counts.
             if segment and self._tactics.hops_bind:
-                rest = [price(later) for later in range(segment, len(onward))]
-                onward[segment:] = self._costs_to_finish(rest, onward[-1])
-            host = self._take_best(segment, arrival + price(segment) + onward[segment])
+                rest = [price(later) for later in segments[step:]]
+                onward[step:] = self._costs_to_finish(rest, onward[-1])
+            host = self._take_best(segment, arrival + price(segment) + onward[step])
             if host is None:
                 return Shortage(segment, len(self._copies[segment]))
             arrival = self._view.hops_from_all(host)
             arrival[self._network.index[host]] = 2 if self._view.beside(host) else np.inf
+        for shard in self._chain.forks.further_shards:
+            if self._take_best(shard, price(shard) + self._hops_by_way_of(shard)) is None:
+                return Shortage(shard, len(self._copies[shard]))
         return None
 
     def _cheapest_ends(self, mbps: Mbps, prices: Sequence[Vector]) -> tuple[Vector, list[Vector]]:
@@ -211,14 +216,19 @@ class Chooser:
 
     def _add_spare(self, segment: int) -> bool:
         """Takes a spare copy near the hosts before and after, so that a bypass is short."""
-        arrival, departure = self._mean_ends
-        if segment:
-            arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)
-        if segment + 1 < len(self._copies):
-            departure = self._view.hops_from_all(self._copies[segment + 1][0].switch)
-        nearness = _SPARE_ON_HUB * self._prices.hub + self._prices.spare_hop * (arrival + departure)
+        nearness = _SPARE_ON_HUB * self._prices.hub + self._prices.spare_hop * self._hops_by_way_of(segment)
         costs = self._spare_price(segment) + self._scale * nearness
         return self._take_best(segment, costs) is not None
+
+    def _hops_by_way_of(self, segment: int) -> Vector:
+        """Counts the hops from the host before a segment to the host after it, by way of each switch."""
+        (arrival, departure), span = self._mean_ends, self._chain.forks.beside(segment)
+        if span.start:
+            before = self._chain.forks.beside(span.start - 1).start
+            arrival = self._view.hops_from_all(self._copies[before][0].switch)
+        if span.stop < len(self._copies):
+            departure = self._view.hops_from_all(self._copies[span.stop][0].switch)
+        return arrival + departure
 
     def _take_best(self, segment: int, costs: Vector) -> str | None:
         """Takes the cheapest switch in which the segment packs, and returns its name.

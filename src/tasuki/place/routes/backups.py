@@ -116,12 +116,18 @@ class Protector:
             if course.next_pass:
                 groups += ((PASS_PORT, entrance),)
             first_leg = (way_back or ()) if earlier_passes else ecmp_path.legs[0]
-            for segment, leg in reversed(list(enumerate((first_leg, *ecmp_path.legs[1:])))):
-                host = ecmp_path.legs[segment][-1]
+            for segment, host in reversed(list(enumerate(ecmp_path.hosts()))):
+                if course.runs:
+                    groups = tuple(
+                        (
+                            port,
+                            self._protected_leg(course, following, ecmp_path.leg_between(segment, following)),
+                        )
+                        for port, following in enumerate(ecmp_path.forks.following(segment))
+                    )
                 groups += self._owner_to_standby(course, segment, host)
                 course.runs[segment] = self._run(course, segment, host, groups)
-                entrance = self._protected_leg(course, segment, leg)
-                groups = ((0, entrance),)
+            entrance = self._protected_leg(course, 0, first_leg)
         return entrance
 
     def _run(self, course: _Course, segment: int, host: str, groups: NextHopGroups) -> int:
@@ -227,7 +233,10 @@ class Protector:
             if course.next_pass:
                 groups += ((PASS_PORT, self._bypass(course.next_pass, 0, host, failure)),)
             return self._run(course, segment, host, groups)
-        return self._run(course, segment, host, ((0, self._bypass(course, segment + 1, host, failure)),))
+        onward = (
+            self._bypass(course, each, host, failure) for each in self._traffic.forks.following(segment)
+        )
+        return self._run(course, segment, host, tuple(enumerate(onward)))
 
     def _tails(self, course: _Course, host: str, failure: _Failure | None) -> NextHopGroups:
         """Adds the ways from the last segment to every port: the path's own, or bypasses of a failure."""

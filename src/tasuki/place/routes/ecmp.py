@@ -65,6 +65,7 @@ class EcmpRouter:
         self._ledger = ledger
         self._traffic = traffic
         self._hosts = hosts
+        self._first_way = traffic.forks.on_way(0, len(hosts))
         self._max_hops = max_hops or FAR
         self._attempts = (
             _PLAIN_ATTEMPTS if finder.entries_are_scarce else _GENEROUS_ATTEMPTS + _PLAIN_ATTEMPTS
@@ -163,8 +164,44 @@ class EcmpRouter:
                 add_load(pending, leg, share * mbps)
                 found.append(leg)
             else:
-                legs, tail_paths = found[: len(self._hosts)], found[len(self._hosts) :]
-                return EcmpPath(port, share, tuple(legs), dict(zip(tails, tail_paths, strict=True)))
+                legs, tail_paths = found[: len(stops) - 1], found[len(stops) - 1 :]
+                path = EcmpPath(port, share, tuple(legs), dict(zip(tails, tail_paths, strict=True)))
+                return self._with_all_shards(path, margin, pending) if self._traffic.forks else path
+        return None
+
+    def _with_all_shards(self, first: EcmpPath, margin: Margin, laid: Loads) -> EcmpPath | None:
+        """Adds each fork's further shards to the path of the first way. `laid` includes that path's load."""
+        legs, joins = dict(zip(self._first_way, first.legs, strict=True)), {}
+        for start, count in self._traffic.forks.spans:
+            mbps, usual = (
+                first.share * self._traffic.leg_mbps(first.port, start),
+                legs[start] + legs[start + count][1:],
+            )
+            elsewhere = dict(laid)
+            add_load(elsewhere, usual, -mbps)
+            for shard in range(start + 1, start + count):
+                found = self._by_way_of(self._hosts[shard], (usual[0], usual[-1]), mbps, margin, elsewhere)
+                if found is None:
+                    return None
+                legs[shard], joins[shard], load = found
+                laid = larger_load(laid, load)
+        in_order = tuple(legs[number] for number in range(len(legs)))
+        return replace(first, legs=in_order, forks=self._traffic.forks, joins=joins)
+
+    def _by_way_of(
+        self, hosts: Sequence[str], ends: Link, mbps: float, margin: Margin, laid: Load
+    ) -> tuple[Path, Path, Loads] | None:
+        """Returns legs to the nearest of some hosts and on from there, and `laid` with their load."""
+        (start, goal), hops = ends, self._view.hops
+        for host in sorted(hosts, key=lambda host: hops(start, host) + hops(host, goal)):
+            load, legs = dict(laid), []
+            for pair in ((start, host), (host, goal)):
+                admits = self._ledger.admits(mbps, margin, load)
+                if leg := self._finder.find(*pair, admits=admits, most_hops=hops(*pair) + margin.worth_hops):
+                    add_load(load, leg, mbps)
+                    legs.append(leg)
+            if len(legs) == 2:
+                return legs[0], legs[1], load
         return None
 
     def _tails(self, port: int, last_host: str) -> dict[int, Link]:
@@ -180,7 +217,7 @@ class EcmpRouter:
         """Returns the port's endpoint and one host for each segment, for the fewest hops by traffic."""
         # The shortest stops that end at each host of the segment so far, with their length.
         shortest: list[tuple[int, Path]] = [(0, (self._traffic.endpoints[port],))]
-        for hosts in self._hosts:
+        for hosts in (self._hosts[segment] for segment in self._first_way):
             extended = []
             for host in hosts if shortest else ():
                 options = [(length + hops(stops[-1], host), stops) for length, stops in shortest]

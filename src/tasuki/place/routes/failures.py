@@ -37,16 +37,16 @@ def try_failures(
 ) -> Failures:
     """Kills each switch of each route in turn, and each domain and machine. Only switches count for loads.
 
-    Each ECMP path comes with the next hops that enter it.
+    Each ECMP path comes with the next hops that enter it. All its packets may take any one way.
     """
     fatal: set[RiskGroup] = set()
-    shifted: dict[str, Loads] = defaultdict(dict)
-    on_all_routes: dict[tuple[int, int], set[str]] = {}
+    shifted: dict[tuple[str, int], Loads] = defaultdict(dict)
+    on_all_routes: dict[tuple[int, int, int], set[str]] = {}
     backups = []
     for ecmp_path, next_hops in ecmp_paths:
         for route in ecmp_path.routes():
-            mbps = route.share * traffic.mbps[route.from_port][route.to_port]
-            needed = on_all_routes.setdefault((route.from_port, route.to_port), set(route.path))
+            mbps = ecmp_path.share * traffic.mbps[route.from_port][route.to_port]
+            needed = on_all_routes.setdefault((route.from_port, route.to_port, route.way), set(route.path))
             needed.intersection_update(route.path)
             usual = _with_all_passes(graph, next_hops, route, ()) if traffic.passes > 1 else route.path
             for dead in dict.fromkeys(usual):
@@ -54,8 +54,8 @@ def try_failures(
                 taken = (
                     _with_all_passes(graph, next_hops, route, (dead,)) if traffic.passes > 1 else backup.path
                 )
-                add_load(shifted[dead], usual, -mbps)
-                add_load(shifted[dead], taken, mbps)
+                add_load(shifted[dead, route.way], usual, -mbps)
+                add_load(shifted[dead, route.way], taken, mbps)
                 if arrives and dead in needed:
                     needed.intersection_update(backup.path)
                     backups.append(backup)
@@ -79,31 +79,33 @@ def _outlasted_by(racks: Collection[str], view: View, groups: Iterable[RiskGroup
 
 def _arrives(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> bool:
     """Says whether a packet that takes every pass gets to its port."""
-    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True)
+    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
     return any(isinstance(vertex.action, Deliver) for vertex in visits)
 
 
 def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> tuple[Route, bool]:
     """Returns the way that a route's packets take while a switch is dead, and whether they arrive."""
-    visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead))
+    visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, way=route.way))
     arrives = bool(visits) and isinstance(visits[-1].action, Deliver)
     on_switches = visits[:-1] if arrives else visits
     path = tuple([vertex.node for vertex in on_switches])
-    runs = tuple([at for at, vertex in enumerate(visits) if isinstance(vertex.action, Run)])
-    return Route(route.from_port, route.to_port, 0.0, path, runs), arrives
+    taken = [at for at, vertex in enumerate(visits) if isinstance(vertex.action, Run)]
+    instead = dict(zip(dict.fromkeys(route.runs), taken, strict=False))
+    runs = tuple([instead[at] for at in route.runs if at in instead])
+    return Route(route.from_port, route.to_port, 0.0, path, runs, route.way), arrives
 
 
 def _with_all_passes(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> Path:
     """Returns the switches that a packet visits if it takes every pass."""
-    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True)
+    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
     return tuple(vertex.node for vertex in visits if not isinstance(vertex.action, Deliver))
 
 
-def _worst(shifts: Mapping[str, Loads]) -> tuple[Loads, dict[Link, str]]:
+def _worst(shifts: Mapping[tuple[str, int], Loads]) -> tuple[Loads, dict[Link, str]]:
     """Finds the most that any one dead switch shifts onto each link, and which switch that is."""
     worst: Loads = {}
     causes = {}
-    for dead, shift in shifts.items():
+    for (dead, _), shift in shifts.items():
         for link, mbps in shift.items():
             if mbps > worst.get(link, TOLERANCE_MBPS):
                 worst[link], causes[link] = mbps, dead

@@ -108,6 +108,7 @@ class Graph:
         dead: Container[str],
         *,
         all_passes: bool = False,
+        way: int = 0,
     ) -> Iterator[Vertex]:
         """Follows a packet while some nodes are dead. It ends at an endpoint unless it is dropped."""
         while True:
@@ -120,6 +121,9 @@ class Graph:
             if isinstance(vertex.action, Run) and vertex.action.segment == last_segment:
                 groups = dict(vertex.groups)
                 next_hops = groups[PASS_PORT if all_passes and PASS_PORT in groups else to_port]
+            elif way and isinstance(vertex.action, Run):
+                by_port = [hops for group, hops in vertex.groups if group != TO_STANDBY]
+                next_hops = by_port[way % len(by_port)]
             else:
                 next_hops = vertex.groups[0][1] if vertex.groups else ()
 

@@ -72,6 +72,8 @@ def search_thoroughly(
     If it `may_repack`, and some copy failed only by its layout, it searches again with as much effort, and
     then packs each switch's new copies together.
     """
+    if site.chain.forks:  # The linear programme knows only chains without forks.
+        return None
     allowed_ms, packing = effort.left_ms, _Packing(is_joint=False)
     found = _search(site, view, prices, seed, effort, packing)
     if found is None and may_repack and packing.has_failed:

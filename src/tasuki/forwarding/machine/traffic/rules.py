@@ -161,5 +161,7 @@ def _large_bytes(vertex: Vertex, run: Run) -> int:
     routes = vertex.generation.routes
     if not routes.segment_hosts:
         return LARGEST_PACKET_BYTES
-    is_last = run.segment + 1 == len(routes.segment_hosts) and PASS_PORT not in vertex.entry.groups
+    is_last = (
+        routes.step_in_a_pass(run) + 1 == len(routes.segment_hosts) and PASS_PORT not in vertex.entry.groups
+    )
     return routes.tenant_mtu_bytes - (0 if is_last else routes.growth_bytes)
