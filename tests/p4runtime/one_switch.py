@@ -135,6 +135,8 @@ class Comparison:
             """An older version still closes for a moment, and its bank takes room throughout a pause."""
             refusal = self._try_write(verb, table, key, row, f"key-{self.switch.vni}-{number}")
             if expected and refusal and not (model.is_paused and "two versions" in refusal):
+                if self.history[-1] != (line := f"refused: {refusal}"):
+                    self.history.append(line)
                 return None
             return refusal or "OK"
 
