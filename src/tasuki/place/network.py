@@ -4,6 +4,7 @@ import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cache, cached_property, lru_cache, partial
 from itertools import compress
+from operator import itemgetter
 from statistics import median
 
 import numpy as np
@@ -13,7 +14,7 @@ from scipy.sparse.csgraph import connected_components
 
 from tasuki.fabric import Fabric
 from tasuki.place.census import Census
-from tasuki.place.model import Outage, most_route_entries
+from tasuki.place.model import Load, Outage, most_route_entries
 
 FAR = 1 << 20
 """The distance to a node that cannot be reached."""
@@ -50,21 +51,33 @@ class Network:
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
-        self.route_entries = np.array([most_route_entries(fabric, name) for name in self.switches])
+        self.most_entries = {name: most_route_entries(fabric, name) for name in self.index}
+        self.route_entries = np.array([self.most_entries[name] for name in self.switches])
+        self.switches_beside = cache(lambda node: frozenset(fabric.switches.keys() & fabric.neighbours[node]))
         self.census = Census(fabric.switches.values())
         self._group_masks = cache(self.mask)
         self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: View(self, nodes, links))
 
     def vector(self, values: Mapping[str, float]) -> Vector:
         """Lists the values by switch, with zero for a switch that is not named. Endpoints are left out."""
-        vector = np.zeros(len(self.index))
-        for name, value in values.items():
-            vector[self.index[name]] = value
-        return vector[: len(self.switches)]
+        return self._sums(values, values.values())
+
+    def sent_mbps(self, load: Load) -> Vector:
+        """Adds up, for each switch, the load on the links that start there."""
+        return self._sums(map(itemgetter(0), load), load.values())
 
     def mask(self, names: Iterable[str]) -> Mask:
         """Marks the named switches."""
-        return self.vector(dict.fromkeys(names, 1.0)) > 0
+        mask = np.zeros(len(self.index), dtype=np.bool_)
+        mask[self._numbers(names)] = True
+        return mask[: len(self.switches)]
+
+    def _sums(self, names: Iterable[str], values: Iterable[float]) -> Vector:
+        sums = np.bincount(self._numbers(names), np.fromiter(values, np.float64), len(self.index))
+        return np.asarray(sums[: len(self.switches)], dtype=np.float64)
+
+    def _numbers(self, names: Iterable[str]) -> NDArray[np.intp]:
+        return np.fromiter(map(self.index.__getitem__, names), np.intp)
 
     def risks_shared_with(self, switches: Iterable[str]) -> Vector:
         """Counts, for each switch, whether it shares a machine with any of these, and whether a domain."""
@@ -118,15 +131,10 @@ class View:
     def beside(self, node: str) -> frozenset[str]:
         """The switches that a switch or an endpoint can still reach in one hop."""
         if node not in self._beside:
-            fabric = self.network.fabric
-            others = () if node in self.absent else fabric.neighbours[node]
-            self._beside[node] = frozenset(
-                other
-                for other in others
-                if other in fabric.switches
-                and other not in self.absent
-                and not (self._absent_links and frozenset((node, other)) in self._absent_links)
-            )
+            others = frozenset[str]() if node in self.absent else self.network.switches_beside(node)
+            if self._absent_links:
+                others -= {other for other in others if frozenset((node, other)) in self._absent_links}
+            self._beside[node] = others if others.isdisjoint(self.absent) else others - self.absent
         return self._beside[node]
 
     def hops(self, start: str, goal: str) -> int:
@@ -168,7 +176,7 @@ class View:
 
     def _find_distances(self, goal: str, avoiding: frozenset[str] = frozenset()) -> Sequence[int]:
         """Searches breadth first, with one product of a matrix and a vector for each hop."""
-        unreached = ~self.network.mask(avoiding)
+        unreached = self.present & ~self.network.mask(avoiding)
         distances = np.full(len(self.present), FAR, dtype=np.int32)
         is_switch = goal in self.network.fabric.switches
         first = {goal} - self.absent if is_switch else self.beside(goal)
@@ -178,6 +186,8 @@ class View:
         while frontier.any():
             distances[frontier] = hops
             unreached &= ~frontier
+            if not unreached.any():
+                break
             frontier = (self._matrix @ frontier.astype(np.float32) > 0) & unreached
             hops += 1
         # Indexing a memoryview gives a plain int, and is several times faster than indexing an array.

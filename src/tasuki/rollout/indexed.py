@@ -153,7 +153,7 @@ def differ(first: Mapping[Any, Any], second: Mapping[Any, Any]) -> bool:
 Derived = Callable[[IndexedTable[Key, Record]], IndexedTable[Subject, Result]]
 
 
-def _derived(
+def derived_by(
     update: Callable[[IndexedTable[Subject, Result], Key, Record | None, Record | None], None],
 ) -> Derived[Key, Record, Subject, Result]:
     """`update` is given the derived table, and a key with its old and new record. Any thread may ask."""
@@ -180,7 +180,7 @@ def mapped(function: Callable[[Record], Result | None]) -> Derived[Any, Record, 
         if result is not (known := results.get(key)) and result != known:
             results.put(key, result)
 
-    return _derived(update)
+    return derived_by(update)
 
 
 def inverted(
@@ -200,4 +200,4 @@ def inverted(
             if subject not in before or before[subject] is not value:
                 index[subject] = {**index.get(subject, {}), key: value}
 
-    return _derived(update)
+    return derived_by(update)

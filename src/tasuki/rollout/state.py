@@ -230,6 +230,16 @@ class Release:
         return frozenset(copy.switch for _, copy in self.copies())
 
     @cached_property
+    def hosts(self) -> tuple[tuple[str, ...], ...]:
+        """The switches that are to hold each segment, preferred first."""
+        return tuple(tuple(copy.switch for copy in copies) for copies in self.placement.copies)
+
+    @cached_property
+    def copy_ids(self) -> frozenset[tuple[str, str]]:
+        """The switch and the segment's id of each copy."""
+        return frozenset((copy.switch, segment.id) for segment, copy in self.copies())
+
+    @cached_property
     def carrying(self) -> frozenset[str]:
         """The switches that its packets and register writes cross while nothing is away."""
         paths = [route.path for route in self.placement.routes if route.share]

@@ -1,6 +1,6 @@
 """The running sums of what deployments hold of links and route entries. Few of them change at a time."""
 
-from collections.abc import ItemsView, Iterator, Mapping
+from collections.abc import ItemsView, Iterator, Mapping, ValuesView
 from functools import cached_property
 from typing import Any, TypeVar
 
@@ -60,6 +60,9 @@ class Sum(Mapping[Key, Amount]):
 
     def items(self) -> ItemsView[Key, Amount]:
         return self._totals.items()
+
+    def values(self) -> ValuesView[Amount]:
+        return self._totals.values()
 
     def __iter__(self) -> Iterator[Key]:
         return iter(self._totals)

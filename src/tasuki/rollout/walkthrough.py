@@ -8,7 +8,7 @@ Routes are taken from the stored schedule wherever they still fit, and are searc
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -25,12 +25,13 @@ from tasuki.place import (
     is_overloaded,
     most_route_entries,
 )
+from tasuki.rollout.indexed import Derived, IndexedTable, cached_while_alive, derived_by, inverted
 from tasuki.rollout.room import charge_for, largest_charge, wanted_by
 from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.routes import NO_ROUTES, excusing, harm, newly_stranded
 from tasuki.rollout.schedule import Schedule, along, explicit_routes, usable
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, ExplicitRoutes, Generation, Release, Step
+from tasuki.rollout.state import Deployment, ExplicitRoutes, Generation, Node, Release, Step
 from tasuki.rollout.sums import others_of
 
 _ROOMY_SHARE = 0.85
@@ -109,10 +110,28 @@ class _Room:
         return True
 
 
+def _update_copies(
+    copies: IndexedTable[tuple[str, str], bool], switch: str, old: Node | None, new: Node | None
+) -> None:
+    before, after = (node.segments if node else frozenset() for node in (old, new))
+    for segment in before ^ after:
+        copies.put((switch, segment), segment in after or None)
+
+
+_ordered_copies: Derived[str, Node, tuple[str, str], bool] = derived_by(_update_copies)
+"""Derives from the nodes the switch and the segment's id of each copy that has been ordered to load."""
+
+
+@inverted
+def _releases_by_switch(release: Release) -> Mapping[str, bool]:
+    return dict.fromkeys((*release.placement.route_entries, *release.switches), True)
+
+
 def unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
     """Yield each release that has yet to take over or to get all its copies, and is expected to."""
     state = situation.state
     drained = state.under_maintenance().intersection(state.nodes.out_of_service)
+    ordered = _ordered_copies(state.nodes).keys()
     for deployment in state.deployments.values():
         if state.is_held(deployment):
             yield deployment, state.target(deployment)
@@ -123,10 +142,8 @@ def unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
         is_in_the_way = deployment.is_stuck_on(coming) and not coming.switches.isdisjoint(state.requested())
         if is_in_the_way and not state.awaits_flip(deployment):
             continue
-        lacks_a_copy = any(
-            segment.id not in state.node(copy.switch).segments
-            for segment, copy in coming.copies()
-            if copy.switch not in drained
+        lacks_a_copy = not ordered >= coming.copy_ids and any(
+            copy not in ordered and copy[0] not in drained for copy in coming.copy_ids
         )
         if coming.serial != deployment.serving or lacks_a_copy:
             yield deployment, coming
@@ -143,6 +160,11 @@ class Walkthrough:
         self._routed: dict[tuple[int, _Hosts], Routing] = {}
         self._steps: dict[str, tuple[Step, ...]] = defaultdict(tuple)
         self._postures: dict[str, list[_Posture]] = defaultdict(list)
+        self._owners: dict[int, str] = {}
+        self._off_their_placement: set[str] = set()
+        self._only_uplinks: dict[Release, set[str]] = {}
+        self._ordered_copies = _ordered_copies(state.nodes)
+        self._releases_by_switch = _releases_by_switch(state.releases)
         self._room = _Room({each.id: self._reserved_by(each) for each in state.deployments.values()})
 
         # Those who have a route already come first, then the rollouts by their age.
@@ -177,7 +199,7 @@ class Walkthrough:
             for posture in postures:
                 if isinstance(posture.routes, Routing) and not harm(NO_ROUTES, posture.routes):
                     resting[name] += (explicit_routes(posture.release.chain, posture.routes),)
-                    is_tight = is_tight or not self._are_roomy(posture.routes.load, self._room, ())
+                    is_tight = is_tight or not self._are_roomy(posture.routes.load, self._room, {})
         return Schedule(dict(self._steps), dict(resting)) if is_tight else Schedule()
 
     # Postures
@@ -203,6 +225,8 @@ class Walkthrough:
             if is_overloaded(routes) and (goal or release.serial != self._state.deployments[name].serving):
                 return  # The planner will never lay those.
             self._room.add(name, routes)
+            self._off_their_placement.add(name)
+        self._owners[release.serial] = name
         self._postures[name].append(_Posture(name, release, hosts, routes, goal))
 
     def _hosts_on_the_way(self, deployment: Deployment, coming: Release) -> Iterator[tuple[Release, _Hosts]]:
@@ -228,7 +252,7 @@ class Walkthrough:
 
     def _loading(self, serving: Release | None, coming: Release, held: _Copies) -> _Loading:
         wanted = frozenset((switch, segment.id) for switch, segment in wanted_by(serving, coming))
-        new = {(copy.switch, segment.id) for segment, copy in coming.copies()} & wanted
+        new = coming.copy_ids & wanted
         lacking = sorted({switch for switch, _ in new - held} - self._absent)
         return _Loading(lacking, held, _Loading(lacking, held, wanted).with_only(lacking))
 
@@ -275,7 +299,7 @@ class Walkthrough:
                 hosts = self._hosts(serving, loading.with_only(set(loading.lacking) - {switch}))
                 own = [self._posture_on(name, serving, hosts)]
             reasons = self._cut_off_by_evictions(own[0], loading) if own else ()
-            if reasons := reasons or self._drain(switch, [*own, *self._others(name, coming)], room):
+            if reasons := reasons or self._drain(switch, [*own, *self._others(name, coming, switch)], room):
                 blocked[switch] = reasons
         return _obstacle_of(blocked)
 
@@ -296,7 +320,7 @@ class Walkthrough:
             blocked = {}
             for switch in waiting:
                 own = self._posture_on(name, coming, self._hosts(coming, loading.with_only(loaded)))
-                if reasons := self._drain(switch, [own, *self._others(name, coming)], room):
+                if reasons := self._drain(switch, [own, *self._others(name, coming, switch)], room):
                     blocked[switch] = reasons
                 else:
                     loaded.add(switch)
@@ -316,13 +340,12 @@ class Walkthrough:
                 return posture._replace(release=release, hosts=hosts)
         return _Posture(name, release, hosts, self._routes_at_rest(name, release, hosts))
 
-    def _others(self, name: str, coming: Release) -> list[_Posture]:
-        """List the postures that others may stay in. An earlier rollout gets through its turns first."""
-        postures = []
-        for other, theirs in self._postures.items():
-            if other != name:
-                postures += [each for each in theirs if each.goal is None or _age(each.goal) > _age(coming)]
-        return postures
+    def _others(self, name: str, coming: Release, switch: str) -> list[_Posture]:
+        """List the postures of others who may cross a switch. An earlier rollout ends its turns first."""
+        serials = self._owners.keys() & self._releases_by_switch.get(switch, {}).keys()
+        near = self._off_their_placement.union(map(self._owners.__getitem__, serials)) - {name}
+        postures = (posture for other in sorted(near) for posture in self._postures[other])
+        return [each for each in postures if each.goal is None or _age(each.goal) > _age(coming)]
 
     def _flip(self, name: str, serving: Release | None, coming: Release, held: _Copies) -> Obstacle | None:
         hosts = self._hosts(coming, held)
@@ -344,7 +367,7 @@ class Walkthrough:
             reasons = (Reason("copies", "All copies of a segment are on switches under maintenance."),)
         if not reasons:
             return None
-        lacking = {copy.switch for segment, copy in coming.copies() if (copy.switch, segment.id) not in held}
+        lacking = {switch for switch, _ in coming.copy_ids - held}
         message = f"Traffic could not flip to the new version. {reasons[0].message}"
         return Obstacle(
             (replace(reasons[0], message=message, proven=False),), frozenset(lacking), is_at_flip=True
@@ -381,9 +404,11 @@ class Walkthrough:
         moving = [each for each in crossing if carries_through(each.routes, switch)]
 
         # The backups of some prove nothing, if the detours of others may take their room.
-        spare_loads = [each.routes.spare_load for each in moving]
+        spare_load: dict[tuple[str, str], float] = defaultdict(float)
+        for link, mbps in (item for each in moving for item in each.routes.spare_load.items()):
+            spare_load[link] += mbps
         backups_suffice = all(
-            _has_backups(each) and self._are_roomy(each.routes.spare_load, room, spare_loads)
+            _has_backups(each) and self._are_roomy(each.routes.spare_load, room, spare_load)
             for each in moving
         )
         to_route = [] if backups_suffice else moving
@@ -474,19 +499,24 @@ class Walkthrough:
 
     def _is_indispensable(self, switch: str, release: Release, hosts: _Hosts) -> bool:
         """Say whether the planner would keep a switch for a release, even one whose flows are stranded."""
-        fabric = self._situation.fabric
-        for port in release.chain.service.ports:
-            uplinks = set(fabric.neighbours.get(port.endpoint, ())) - self._absent
-            if {each for each in uplinks if {port.endpoint, each} not in fabric.drained_links} == {switch}:
-                return True
-        return (switch,) in hosts
+        if release not in self._only_uplinks:
+            self._only_uplinks[release] = self._find_only_uplinks(release)
+        return switch in self._only_uplinks[release] or (switch,) in hosts
 
-    def _are_roomy(self, links: Collection[tuple[str, str]], room: _Room, more: Sequence[Load]) -> bool:
-        """Say whether some links have ample room, even with `more` loads on them."""
-        capacity_mbps = self._situation.fabric.capacity_mbps
+    def _find_only_uplinks(self, release: Release) -> set[str]:
+        fabric, only = self._situation.fabric, set[str]()
+        for port in release.chain.service.ports:
+            present = set(fabric.neighbours.get(port.endpoint, ())) - self._absent
+            uplinks = {each for each in present if {port.endpoint, each} not in fabric.drained_links}
+            if len(uplinks) == 1:
+                only |= uplinks
+        return only
+
+    def _are_roomy(self, links: Collection[tuple[str, str]], room: _Room, more: Load) -> bool:
+        """Say whether some links have ample room, even with `more` load on them."""
+        capacity_mbps, taken = self._situation.fabric.capacity_mbps, room.total.load
         for link in links:
-            mbps = room.total.load.get(link, 0.0) + sum(load.get(link, 0.0) for load in more)
-            if mbps > _ROOMY_SHARE * capacity_mbps.get(link, 0.0):
+            if taken.get(link, 0.0) + more.get(link, 0.0) > _ROOMY_SHARE * capacity_mbps.get(link, 0.0):
                 return False
         return True
 
@@ -494,16 +524,14 @@ class Walkthrough:
 
     def _held(self, release: Release) -> _Copies:
         """Return those of a release's copies that their switches have been ordered to load."""
-        held = set()
-        for segment, copy in release.copies():
-            if segment.id in self._state.node(copy.switch).segments:
-                held.add((copy.switch, segment.id))
-        return frozenset(held)
+        return frozenset(filter(self._ordered_copies.__contains__, release.copy_ids))
 
     def _hosts(self, release: Release, held: _Copies | None) -> _Hosts:
         """Return each segment's usable copies: those that are `held`, or else all that can be loaded."""
+        if self._absent.isdisjoint(release.switches) and (held is None or release.copy_ids <= held):
+            return release.hosts
         rows = []
-        for segment, switches in zip(release.chain.segments, _all_hosts(release), strict=True):
+        for segment, switches in zip(release.chain.segments, release.hosts, strict=True):
             present = (switch for switch in switches if switch not in self._absent)
             rows.append(tuple(switch for switch in present if held is None or (switch, segment.id) in held))
         return tuple(rows)
@@ -515,7 +543,7 @@ class Walkthrough:
         return self._hosts(release, self._held(release) if is_stuck else None)
 
     def _is_as_placed(self, release: Release, hosts: _Hosts) -> bool:
-        is_whole = hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries)
+        is_whole = hosts == release.hosts and release.placement.route_entries.keys().isdisjoint(self._absent)
         return is_whole and not self._uses_a_drained_link(release)
 
     def _uses_a_drained_link(self, release: Release) -> bool:
@@ -615,12 +643,12 @@ def _has_backups(posture: _Posture) -> bool:
 
 def carries_through(routes: Placement | Routing, switch: str) -> bool:
     """Say whether packets or register writes cross a switch while nothing fails."""
-    on_a_link = any(switch in link for link in routes.load)
-    return on_a_link or any(route.share and switch in route.path for route in routes.routes)
+    return switch in _carriers(routes)
 
 
-def _all_hosts(release: Release) -> _Hosts:
-    return tuple(tuple(copy.switch for copy in copies) for copies in release.placement.copies)
+@cached_while_alive
+def _carriers(routes: Placement | Routing) -> frozenset[str]:
+    return frozenset[str]().union(*routes.load, *(route.path for route in routes.routes if route.share))
 
 
 def _obstacle_of(blocked: dict[str, tuple[Reason, ...]]) -> Obstacle | None:

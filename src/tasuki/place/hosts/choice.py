@@ -264,7 +264,5 @@ class Chooser:
         self._room.take(self._chain.segments[segment], copy)
         if copy in self._kept[segment]:
             return
-        for uplinks in self._prices.busy_uplinks:
-            if copy.switch in uplinks:
-                others = self._network.mask(set(uplinks) - {copy.switch})
-                self._second_wave += self._prices.second_wave * others
+        for uplinks in self._prices.busy_uplinks(copy.switch):
+            self._second_wave += self._prices.second_wave * self._network.mask(uplinks - {copy.switch})

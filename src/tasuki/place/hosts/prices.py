@@ -1,12 +1,13 @@
 """What a new copy on each switch costs everyone else, in hops of this deployment's traffic."""
 
-from collections import defaultdict
+from collections.abc import Iterator
+from functools import lru_cache
 
 import numpy as np
 
 from tasuki.place.hosts.room import Room, Site, largest_share, totals, totals_in_use
 from tasuki.place.model import ChainSegment
-from tasuki.place.network import Mask, Vector
+from tasuki.place.network import Mask, Network, Vector
 from tasuki.place.routes import Traffic, entries_are_scarce
 
 _HUB = 0.4
@@ -80,17 +81,18 @@ class Prices:
             self.base *= _COURTESY_FOR_FEW_ENTRIES
             self.spare_hop = _SPARE_HOP_FOR_FEW_ENTRIES
         self.base += _congestion(site) + _scarcity(site)
-
-        own_racks = {port.endpoint for port in site.chain.service.ports}
-        crossed = site.occupancy.crossings.keys()
-        self.busy_uplinks: list[tuple[str, ...]] = []
-        for rack in network.fabric.endpoints.values():
-            uplinks = tuple(switch for switch in rack.switches if switch not in site.avoid)
-            if len(uplinks) == 1:
-                self.base[network.index[uplinks[0]]] += _ONLY_UPLINK
-            if rack.name in own_racks or not crossed.isdisjoint(uplinks):
-                self.busy_uplinks.append(uplinks)
+        self.base += _ONLY_UPLINK * _racks_with_no_other_uplink(network, site.avoid)
         self._displacing = {segment.id: _displacing(site, segment) for segment in site.chain.segments}
+
+    def busy_uplinks(self, switch: str) -> Iterator[set[str]]:
+        """Yields the uplinks of each rack of this switch that has the chain's ports, or others' traffic."""
+        site, fabric = self._site, self._site.network.fabric
+        own_racks = {port.endpoint for port in site.chain.service.ports}
+        for rack in filter(None, map(fabric.endpoints.get, fabric.neighbours[switch])):
+            uplinks = set(rack.switches) - site.avoid
+            is_crossed = not site.occupancy.crossings.keys().isdisjoint(uplinks)
+            if switch in uplinks and (rack.name in own_racks or is_crossed):
+                yield uplinks
 
     def of_copy(self, room: Room, segment: ChainSegment, surcharge: Vector | float = 0.0) -> Vector:
         """Prices a copy on each switch: nothing where one serves already, and infinity where none can fit."""
@@ -105,6 +107,17 @@ class Prices:
         price = np.where(instead <= 1, price + self._displacing[segment.id], np.inf)
         price[room.serving_hosts(segment)] = 0
         return price
+
+
+@lru_cache(maxsize=4)
+def _racks_with_no_other_uplink(network: Network, avoid: frozenset[str]) -> Vector:
+    """Counts, for each switch, the racks whose other switches are all to be avoided."""
+    counts = np.zeros(len(network.switches))
+    for rack in network.fabric.endpoints.values():
+        uplinks = [switch for switch in rack.switches if switch not in avoid]
+        if len(uplinks) == 1:
+            counts[network.index[uplinks[0]]] += 1
+    return counts
 
 
 def _crossings(site: Site) -> Vector:
@@ -165,11 +178,8 @@ def _congestion(site: Site) -> Vector:
     A host takes all the traffic in and out, and needs links to spare for its backups.
     """
     network, traffic = site.network, Traffic(site.chain)
-    busy_mbps: dict[str, float] = defaultdict(float)
-    for load in (site.occupancy.load, site.occupancy.spare_load):
-        for (switch, _), mbps in load.items():
-            busy_mbps[switch] += mbps
-    free_mbps = network.throughput_mbps - network.vector(busy_mbps)
+    busy_mbps = network.sent_mbps(site.occupancy.load) + network.sent_mbps(site.occupancy.spare_load)
+    free_mbps = network.throughput_mbps - busy_mbps
     needed_mbps = sum(traffic.sent_mbps.values())
     shortages = (
         free_mbps < _HEADROOM * needed_mbps,

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from functools import cached_property, lru_cache
 from itertools import combinations
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,6 +43,8 @@ KEPT_IDLE_SHARE = 0.08
 
 _SHARES_OF_THE_SLACK = (0.7, 0.35)
 
+_last_in_use = WeakKeyDictionary[Network, tuple[dict[str, Use], Totals]]()
+
 
 def idle_share_is_low(idle: int, switches: int) -> bool:
     """Says whether a fabric is *crowded*, so that new segments should fill scraps and spare idle switches."""
@@ -54,11 +57,17 @@ def totals(needs: Needs) -> Totals:
 
 
 def totals_in_use(network: Network, occupancy: Occupancy) -> Totals:
-    """Adds up what is taken of each resource, with one row for each switch."""
-    in_use = np.zeros((len(network.switches), len(StageUse())))
-    if occupancy.stages:
-        rows = [network.index[switch] for switch in occupancy.stages]
-        in_use[rows] = [_over_stages(use) for use in occupancy.stages.values()]
+    """Adds up what is taken of each resource, with one row for each switch.
+
+    Few switches change between two placements, so the other rows are taken from the last answer.
+    """
+    stages = dict(occupancy.stages)
+    known, in_use = _last_in_use.pop(network, ({}, np.zeros((len(network.switches), len(StageUse())))))
+    in_use[network.mask(known.keys() - stages.keys())] = 0
+    if changed := [switch for switch, use in stages.items() if known.get(switch) is not use]:
+        rows = [network.index[switch] for switch in changed]
+        in_use[rows] = [_over_stages(stages[switch]) for switch in changed]
+    _last_in_use[network] = stages, in_use.copy()
     return in_use
 
 

@@ -4,12 +4,12 @@ import heapq
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import cache, partial
 from itertools import pairwise
 from typing import NamedTuple
 
-from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy, most_route_entries
+from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy
 from tasuki.place.network import FAR, Network, View
 
 Path = tuple[str, ...]
@@ -53,11 +53,8 @@ def entries_are_scarce(network: Network, chain: Chain, occupancy: Occupancy) -> 
     near = {switch for port in chain.service.ports for switch in fabric.neighbours.get(port.endpoint, ())}
     near.update(*(fabric.neighbours[switch] for switch in list(near)))
     plenty = _PLENTY_OF_ENTRIES * (len(chain.service.ports) + len(chain.segments))
-    is_short = [
-        most_route_entries(fabric, switch) - occupancy.route_entries.get(switch, 0) < plenty
-        for switch in near
-        if switch in fabric.switches
-    ]
+    limits, taken = network.most_entries, occupancy.route_entries.get
+    is_short = [limits[switch] - taken(switch, 0) < plenty for switch in near if switch in fabric.switches]
     return 4 * sum(is_short) >= len(is_short)
 
 
@@ -158,7 +155,7 @@ class Pathfinder:
 
     def most_entries(self, switch: str) -> int:
         """How many entries one generation may put on a switch."""
-        limit = most_route_entries(self.view.network.fabric, switch)
+        limit = self.view.network.most_entries[switch]
         return (limit - self._occupancy.route_entries.get(switch, 0)) // GENERATIONS
 
     def is_intact(self, path: Path) -> bool:
@@ -247,7 +244,11 @@ class Pathfinder:
         return None
 
     def _search(self, query: "_Query", within: set[str] | None, most_visits: int) -> Path | None:
-        """Searches greedily towards the goal (weighted A*), among the switches `within` or else all."""
+        """Searches greedily towards the goal (weighted A*), among the switches `within` or else all.
+
+        A spine has hundreds of neighbours, and few lead towards the goal. So a switch's other neighbours
+        wait in the heap as one entry, which costs no more than any of them (partial expansion).
+        """
         start, goal, obstacles, _, most_hops = query
         view, allows, footprint, metrics = self.view, query.link_test(), self.footprint, self._metrics
         last_steps = set(view.beside(goal)) - (obstacles.nodes - {start})
@@ -256,24 +257,32 @@ class Pathfinder:
         if not any(allows((node, goal)) for node in last_steps):
             return None
         index, distances = view.network.index, view.distances(goal)
-        heap: list[tuple[float, float, Path]] = [(0.0, 0.0, (start,))]
+        heap: list[tuple[float, float, Path, Collection[str]]] = [(0.0, 0.0, (start,), ())]
         closed = {goal, *obstacles.nodes} - {start}
         while heap and most_visits:
-            _, cost, path = heapq.heappop(heap)
-            node = path[-1]
-            if node in closed or (len(path) > 1 and not allows((path[-2], node))):
-                continue
-            if node in last_steps and allows((node, goal)):
-                return (*path, goal)
-            closed.add(node)
-            most_visits -= 1
-            steps = view.beside(node) if within is None else view.beside(node) & within
-            for step in steps - closed:
+            _, cost, path, steps = heapq.heappop(heap)
+            if not steps:
+                node = path[-1]
+                if node in closed or (len(path) > 1 and not allows((path[-2], node))):
+                    continue
+                if node in last_steps and allows((node, goal)):
+                    return (*path, goal)
+                closed.add(node)
+                most_visits -= 1
+                steps = beside = (
+                    view.beside(node) if within is None else view.beside(node) & within
+                ) - closed
+                if len(path) > 1:
+                    here = distances[index[node]]
+                    steps = [step for step in beside if distances[index[step]] < here]
+                    if len(steps) < len(beside):
+                        heapq.heappush(heap, (cost + 1 + _GREED * here, cost, path, beside.difference(steps)))
+            for step in steps:
                 hops_left = distances[index[step]]
                 if len(path) + hops_left <= most_hops:
                     reached = cost + 1 + (metrics.get(step) or self._link_metric(step))
                     reached += 0.0 if step in footprint else _NEW_SWITCH_METRIC
-                    heapq.heappush(heap, (reached + _GREED * hops_left, reached, (*path, step)))
+                    heapq.heappush(heap, (reached + _GREED * hops_left, reached, (*path, step), ()))
         return None
 
     def _link_metric(self, switch: str) -> float:
