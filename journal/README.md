@@ -126,6 +126,7 @@ One that is *superseded in part* says at its top by what.
 - [Packet-ins and digests wait in one queue, with a cursor for each role](decisions/controller-queues.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
+- [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 
 ## Runs
 
