@@ -64,6 +64,10 @@ def divided_afresh(table: p4.TableSignature, shards: TableShards, rows: Rows) ->
 
 def feed(held: list[Rows], log: ShardedLog, through: int) -> None:
     log.extend(records := finish(log.divide(through)), through)
+    apply(held, records)
+
+
+def apply(held: list[Rows], records) -> None:
     for record in records:
         for space, encoded in record.changes.items():
             own = held[-1 if space.name == DIRECTORY else int(space.name.removeprefix("t#"))]
@@ -141,6 +145,9 @@ def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(table,
                 revision,
             )
             assert of_a_new_leader == shards
+            log.replace(revision - 1, compact(log.through(revision - 1)))
+            apply(of_a_new_host := divided_afresh(table, cut, base), log.records)
+            assert of_a_new_host == shards
 
 
 @pytest.mark.parametrize("vpcs", [1, 16])

@@ -7,8 +7,9 @@ from itertools import pairwise
 import pytest
 
 from tasuki import p4
+from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Deliver, Hop, Ingress, Run
-from tasuki.place import Network, Occupancy, Outage, gate, place, route
+from tasuki.place import Attempt, Network, Occupancy, Outage, gate, next_limits, place, route
 from tasuki.shards import Forks
 from tasuki.split import Limits, sharding_for, split
 from tasuki.workload import clos
@@ -47,6 +48,15 @@ def test_a_table_is_steered_unless_a_register_lies_behind_it(is_behind):
 
 def test_shards_stay_in_a_row_where_no_switch_could_hold_a_directory():
     assert not forks_of(lookup_program(130, "exact"), replace(TINY, tcam_blocks_per_stage=0))
+
+
+def test_shards_that_find_no_place_steered_are_next_tried_in_a_row():
+    steered = Attempt(
+        Limits(TINY, 46), Refusal((Reason("link_capacity", "A link is full."),)), 4, has_forks=True
+    )
+    limits = next_limits(NETWORK, CHAIN.service, Occupancy(), [steered])
+    sharding = sharding_for(lookup_program(130, "exact"), limits, None, steers=True)
+    assert (list(sharding.tables), sharding.steered) == (["big"], [])
 
 
 def test_links_have_room_for_all_packets_to_go_to_any_one_shard():

@@ -28,6 +28,7 @@ class Attempt:
     limits: Limits
     refusal: Refusal
     segments: int | None = None
+    has_forks: bool = False
 
 
 def lacks_room(refusal: Refusal) -> bool:
@@ -52,6 +53,8 @@ def next_limits(
     if any(reason.is_of_the_code or (reason.proven and a.segments) for a, reason in reasons):
         return None
     choices = _Choices(network, service, avoid)
+    if attempts[-1].has_forks and all(attempt.limits.may_steer for attempt in attempts):
+        return replace(attempts[-1].limits, may_steer=False)  # Shards in a row need room on fewer links.
     shorter, smaller = list(choices.for_shorter_chains()), list(choices.for_smaller_segments(occupancy))
     lacked_room = attempts[0].segments and lacks_room(attempts[0].refusal)
     for limits in smaller + shorter if lacked_room else shorter + smaller:

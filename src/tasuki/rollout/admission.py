@@ -391,7 +391,8 @@ class Admission:
                     )
                 if not isinstance(outcome, Refusal):
                     return outcome
-                attempt = Attempt(limits, outcome, len(compiled.build.chain.segments))
+                tried = compiled.build.chain
+                attempt = Attempt(limits, outcome, len(tried.segments), has_forks=bool(tried.forks))
                 if (
                     is_first
                     and not outcome.is_final

@@ -45,6 +45,7 @@ class Limits:
     every_model: tuple[SwitchModel, ...] = ()
     mtu_bytes: int = 1514
     switch_count: int | None = None
+    may_steer: bool = True
     carving: Carving | None = None
 
     @property

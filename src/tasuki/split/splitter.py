@@ -160,7 +160,12 @@ def sharding_for(
     """
     earlier = previous.sharding if previous else UNSHARDED
     return choose_sharding(
-        program, limits.model, limits.larger, earlier=earlier, registers=registers, steers=steers
+        program,
+        limits.model,
+        limits.larger,
+        earlier=earlier,
+        registers=registers,
+        steers=steers and limits.may_steer,
     )
 
 
