@@ -38,6 +38,7 @@ Each figure is the part of the profile that the change touched, before and after
 | Memos of the program and the trial loads. | e9380db3 | Edits of entries: 180 to 89 ms. On chains, 176 to 40. |
 | A split notes which segments were found to pack. | c2ee9724 | 23 ms on average. For one program in twelve, 300 ms of every edit. |
 | A search lays out each cut once. | c2ee9724 | Not measured alone. |
+| A worker collects garbage after 0.1 s of idleness, and not 0.5 s. | | Not measured. A collection takes 60 to 70 ms after a tangled edit, and began just as an edit 1 s later was due. |
 | p4c's numbers change no segment. | 4576d84e | See below. |
 
 ## p4c's numbers

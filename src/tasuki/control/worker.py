@@ -35,7 +35,8 @@ _LOOK_EVERY_S = 1.0
 _LENGTH_BYTES = 8
 _OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
 """Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
-_IDLE_BEFORE_COLLECTING_S = 0.5
+_IDLE_BEFORE_COLLECTING_S = 0.1
+"""Longer than the gap between two jobs of one edit, and shorter than that between two edits."""
 _OBJECTS_WORTH_COLLECTING = 50_000
 _COLLECTIONS_FOR_A_FULL_ONE = 500
 """A full one also walks all the memos, which can take half a second."""
