@@ -109,8 +109,13 @@ def test_copies_keep_off_switches_that_are_slow_to_reprogram():
         until_live(cluster)
 
 
-def test_a_forecast_is_within_a_third_of_the_time_taken():
-    cluster = running()
+def test_a_forecast_is_within_a_third_of_the_time_taken_even_after_a_slow_first_version():
+    cluster = Scenario(small_clos(**WIDE, model=SLOW))
+    assert cluster.submit("a", "xYz", blocks=8) is None
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        cluster.wait(5)
+    until_live(cluster)
     build = cluster.build("a", "xVz", blocks=8)
     expected = forecast.forecast_rollout(cluster.situation, build.chain, cluster.propose("a", build))
     began_s = cluster.now_s

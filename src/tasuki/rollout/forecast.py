@@ -19,8 +19,9 @@ from tasuki.rollout.state import Build, Deployment, Release, State
 from tasuki.rollout.upkeep import subject_of, wanted_moves
 
 _USUAL_GENERATION_S = 0.15
-"""How long it takes to install a generation and flip to it, until some version has been timed."""
+"""How long it takes to install a generation and flip to it, until some edit has been timed."""
 _VERSIONS_TO_LEARN_FROM = 5
+_FEWEST_OWN_VERSIONS = 2
 
 Reasons = dict[str, tuple[Reason, ...]]
 
@@ -62,13 +63,17 @@ def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -
 
 
 def _generation_s(state: State, name: str) -> float:
-    """Return how long the latest versions took to install and flip: the deployment's own, or else anyone's.
+    """Return how long the latest edits took to install and flip: the deployment's own, or else anyone's.
 
-    That depends on its rows and registers, and on the machines.
+    That depends on its rows and registers, and on the machines. First versions often come in crowds, and
+    say little about either.
     """
     known = state.named(name)
-    timed = [version for version in state.versions.values() if version.arrived_s and version.flipped_s]
-    timed = [version for version in timed if known and version.deployment == known.id] or timed
+    timed = [
+        each for each in state.versions.values() if each.number > 1 and each.arrived_s and each.flipped_s
+    ]
+    own = [version for version in timed if known and version.deployment == known.id]
+    timed = own if len(own) >= _FEWEST_OWN_VERSIONS else timed
     latest = heapq.nlargest(_VERSIONS_TO_LEARN_FROM, timed, key=lambda version: version.acknowledged_s)
     taken_s = [phases["install"] + phases["flip"] for phases in map(phases_of, latest) if "flip" in phases]
     return median_low(taken_s) if taken_s else _USUAL_GENERATION_S

@@ -311,7 +311,9 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     if is_rest_awaited or rest.flips_awaiting_rest(situation):
         to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
     elif not to_load:
-        to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
+        if not (to_restart := restarts.to_claim(situation)):
+            return (yield from _collect(situation, claims))
+        to_load = _due(situation, to_restart)
     return (yield from _claim_harmless(situation, to_load, claims))
 
 
@@ -793,6 +795,15 @@ def _block(situation: Situation, switch: str, reasons: tuple[Reason, ...], *, ma
 # wave that somebody asked for. So a fabric at rest, an edit of entries and a refusal reprogram nothing.
 
 
+def _collect(situation: Situation, claims: Claims) -> Procedure[Situation]:
+    """Claim some stale switches. Only those that begin to drain are charged to the budget."""
+    stale = _due(situation, _to_collect(situation))
+    after = yield from _claim_harmless(situation, stale, claims)
+    cost = generations_to_reprogram(after.state, [each for each in stale if not after.in_service(each)])
+    after.memory.collecting.spend(after.now_s, cost, per_s=after.policy.tidying_generations_per_s)
+    return after
+
+
 def _to_collect(situation: Situation) -> list[str]:
     """Choose stale switches to join a wave: first those that disturb the fewest, then the oldest."""
     state, switches, policy = situation.state, situation.fabric.switches, situation.policy
@@ -818,11 +829,7 @@ def _to_collect(situation: Situation) -> list[str]:
             candidates.append(switch)
     candidates.sort(key=lambda switch: (switch in situation.memory.drains, carried[switch], crossed[switch]))
     catching_up = min(excess // 2, int(policy.stale_catch_up_share * len(switches)))
-    chosen = candidates[: max(policy.stale_in_a_wave, catching_up)]
-    budget.spend(
-        situation.now_s, generations_to_reprogram(state, chosen), per_s=policy.tidying_generations_per_s
-    )
-    return chosen
+    return candidates[: max(policy.stale_in_a_wave, catching_up)]
 
 
 def _being_collected(situation: Situation) -> frozenset[str]:
