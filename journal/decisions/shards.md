@@ -75,3 +75,18 @@ Ternary and range rows stay in a row, since a packet's matches can be in any sha
 Slices are fixed ranges of cells, each a register of its own, so growing or shrinking is an ordinary hand-over. Counters report under the whole
 array's name and index, so their totals never see slices. A wider cell needs shorter slices, and no hand-over moves cells between registers.
 Cutting the added bits into further registers would have made a controller's read or write of one cell two steps. That edit is refused instead.
+
+## At full size
+
+Steered, on real processes: a Clos of 52 or 36 switches that reprogram in 0.2 s, on two shared cores, with SQLite. One run each, with rows
+written over HTTP. Probes were compared with the unsplit program throughout.
+
+| | rows | loading | edit of code | drain of a shard's host | `trace` | probes: right, wrong, lost |
+|---|---|---|---|---|---|---|
+| gateway | 3 million | 75 s | 0.9 s | 0.9 s | 0.2 to 0.3 s | 596, 0, 0 |
+| load balancer | 10 million | 220 s | 1.4 s | 3.4 s | 0.1 to 0.5 s | 756, 0, 0 |
+
+Each run ended with the crash of a shard's host. The gateway's drained shard had 70,000 rows, and the load balancer's a million.
+
+At 5,000 packets a second, the gateway took 250,000 routes in one VPC, went from 14 shards to 7 (in 12 s), and had a host drained, with no
+packet lost or wrong. The crash of a shard's host then lost 28 of the run's 133,708 packets, and 28 were counted.

@@ -18,7 +18,7 @@ RACKS = tuple(FABRIC.endpoints)
 
 @dataclass
 class Tenant:
-    """The deployment "app", with a host at port 2."""
+    """The deployment "app", with one host at both its ports."""
 
     rig: Rig
     vni: int
@@ -28,7 +28,7 @@ class Tenant:
     def document(self, program: p4.Program, **entries) -> bytes:
         deliver_to = "{}:{}".format(*self.host.getsockname())
         ports = [
-            {"port": 1, "endpoint": RACKS[0], "vni": self.vni},
+            {"port": 1, "endpoint": RACKS[0], "vni": self.vni, "deliver_to": deliver_to},
             {"port": 2, "endpoint": RACKS[-1], "vni": self.vni + 1, "deliver_to": deliver_to},
         ]
         demand = [{"from": 1, "to": 2, "pps": 100, "packet_bytes": 64}]

@@ -1,14 +1,19 @@
 """A table that no switch can hold is one table to its tenant, on a real cluster."""
 
 import signal
+import socket
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
 
+from tasuki import p4
 from tasuki.api import MaintenanceRequest, RefusedError
-from tests.support.programs.oversized import ROWS_ON_A_SWITCH, lookup_program, row, shown_in
+from tests.support.programs import samples
+from tests.support.programs.oversized import KEY, ROWS_ON_A_SWITCH, lookup_program, row, shown_in
 from tests.support.waiting import eventually
 
 FULL = 3 * ROWS_ON_A_SWITCH
@@ -106,6 +111,27 @@ def test_rows_time_out_in_every_shard_unless_they_are_hit(tenant):
         tenant.rig.client.write("app", modify=timed[: len(busy)], insert=timed[len(busy) :])
         notified = controller.receive().idle_timeout_notification.table_entry
     assert {int.from_bytes(entry.match[0].exact.value) for entry in notified} == idle
+
+
+def test_the_sender_hears_of_a_packet_that_outgrows_a_link_behind_any_steered_shard(tenant):
+    program = lookup_program(FULL, "exact")
+    grow = samples.step("send", p4.SetValid("added"), p4.Assign(p4.EGRESS_SPEC, p4.op(">>", KEY, 8)))
+    headers = program.headers | {"added": samples.header("added", bits=160)}
+    ingress = samples.pipeline(program.ingress.nodes["big"], grow)
+    tenant.deploy(replace(program, headers=headers, ingress=ingress, deparser=("h", "added")))
+    size = tenant.rig.client.deployment("app").tenant_mtu_bytes
+    by_shard = {}
+    for key in (port << 8 | low for port in (1, 2) for low in range(8)):
+        segments = [hop.segment for hop in tenant.trace(key).hops]
+        if segments[-2] is None:  # It crosses a link between switches once it has grown.
+            by_shard[min(filter(None, segments))] = key
+    assert len(by_shard) == 3
+    for key in by_shard.values():
+        ipv4 = struct.pack("!BxHxxHBBxxII", 0x45, size - 14, 1 << 14, 64, 17, 0x0A000001, 0x0A000100 + key)
+        ethernet = key.to_bytes(2) + bytes.fromhex("00000002 020000000001 0800")
+        tenant.rig.send(tenant.vni, (ethernet + ipv4).ljust(size, b"\0"))
+        answer = tenant.host.recv(2048)[8:]
+        assert (answer[23], answer[34:36]) == (socket.IPPROTO_ICMP, b"\x03\x04"), "fragmentation needed"
 
 
 def test_a_packet_visits_one_shard_of_prefixes_while_rows_move_and_hosts_go(tenant):
