@@ -42,7 +42,7 @@ from tests.p4runtime.entries_model import (
 from tests.p4runtime.test_keeping import instances, submit
 from tests.p4runtime.test_replication import session
 from tests.support.cluster import FABRIC, running_rig
-from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set
+from tests.support.p4runtime import DELETE, INSERT, MODIFY, Controller, Set
 from tests.support.programs import samples
 from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, OLD_RULE, Shape, met_by
 from tests.support.programs.oversized import TINY
@@ -341,6 +341,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=1000)
     parser.add_argument("--shards", action="store_true")
     options = parser.parse_args()
+    Controller.stream_lasts_s = None  # A long run would otherwise lose its primary.
     with (
         tempfile.TemporaryDirectory() as folder,
         running_rig(Path(folder), fabric=SHARDS_FABRIC if options.shards else FABRIC) as rig,

@@ -79,11 +79,12 @@ def collects_in_a_storm(monkeypatch, seed: int) -> bool:
     world = World(seed, log=lines.append)
     world.policy = Policy(stale_kept_for_undo=1, troubled_share=1)
 
-    def idle(state: State) -> frozenset[str]:
+    def idle(state: State, *, among=None) -> frozenset[str]:
         """A short run retires little, so each new release makes all idle switches count as stale."""
         hosts = {switch for release in state.releases.values() for switch in release.switches}
         newest = max(state.releases, default=0)
-        return frozenset(s for s in world.fabric.switches if state.node(s).pipeline.number < newest) - hosts
+        asked = world.fabric.switches if among is None else among
+        return frozenset(s for s in asked if state.node(s).pipeline.number < newest) - hosts
 
     monkeypatch.setattr(switches, "stale_switches", idle)
     world.run()

@@ -79,6 +79,8 @@ def codes_of(error: grpc.RpcError) -> list[str]:
 class Controller:
     """Its stream is read only when `receive` is called."""
 
+    stream_lasts_s: float | None = 10 * PATIENCE_S
+
     def __init__(self, address: str, *, metadata=(), credentials=None, device_id: int = 1) -> None:
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
         options += [("grpc.http2.bdp_probe", 0), ("grpc.max_metadata_size", 8 << 20)]
@@ -104,7 +106,7 @@ class Controller:
 
     def send(self, **update) -> None:
         if self._stream is None:
-            options = self.options | {"timeout": 10 * PATIENCE_S}
+            options = self.options | {"timeout": self.stream_lasts_s}
             self._stream = self.stub.StreamChannel(iter(self._requests.get, None), **options)
         self._requests.put(p4r.StreamMessageRequest(**update))
 
