@@ -15,8 +15,8 @@ from tasuki.place.model import ChainSegment
 from tasuki.place.network import Mask
 from tasuki.split.result import Carving
 
-_LARGE_SHARES_OF_A_SWITCH = (0.6, 0.5, 0.4, 0.33, 0.27, 0.22)
-_SMALL_SHARES_OF_A_SWITCH = (0.18, 0.14, 0.1)
+_LARGE_SHARES_OF_A_SWITCH = (0.6, 0.5, 0.4, 0.33, 0.27, 0.22, 0.18)
+_SMALL_SHARES_OF_A_SWITCH = (0.14, 0.1)
 _CHOICE = 1.5
 """The scraps should hold so many times the pieces, since they differ in shape and others want them too."""
 
@@ -43,10 +43,14 @@ def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) 
         choices = [(wasteful[first:], _CHOICE) for first in range(len(wasteful))]
     for indices, choice in choices:
         if scrap := _scrap_for([segments[index] for index in indices], site, room, usable, model, choice):
-            return Carving(scrap, frozenset(indices))
+            return Carving(scrap, frozenset(indices), drops_repeats=site.serving is None)
     tables = [table.name for segment in segments for table in segment.needs.tables if table.sram_blocks]
     # Carving nothing still drops the needless repeats.
-    return Carving(model, frozenset()) if spares_idle_switches and len(set(tables)) < len(tables) else None
+    return (
+        Carving(model, frozenset())
+        if spares_idle_switches and site.serving is None and len(set(tables)) < len(tables)
+        else None
+    )
 
 
 def fills_a_switch(segment: ChainSegment, model: SwitchModel) -> bool:

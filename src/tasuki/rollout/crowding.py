@@ -32,6 +32,16 @@ def lacks_idle_switches(situation: Situation) -> bool:
     return in_use > (1 - KEPT_IDLE_SHARE) * programmable and is_crowded(situation)
 
 
+def drains_exceed_idle_switches(situation: Situation) -> bool:
+    """Say whether more switches in use are asked for than others are idle, and nothing needs repair."""
+    requested = situation.state.requested()
+    if not requested or situation.observed.down.keys() - requested or not is_crowded(situation):
+        return False
+    idle = idle_switches(situation)
+    spare = [name for name in idle - requested if situation.fabric.switches[name].model.stages]
+    return len(requested - idle) > len(spare)
+
+
 def idle_switches(situation: Situation) -> frozenset[str]:
     return frozenset(situation.fabric.switches).difference(wanted_segments(situation.state))
 

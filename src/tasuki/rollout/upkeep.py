@@ -171,6 +171,8 @@ class Upkeep:
         if self._has_moved_enough(self._now(), deployment):
             message = "It has been placed again several times, and each rollout was obstructed."
             return Refusal((Reason("rollout", message),))
+        if state := (yield from self._move_into_scraps(deployment, move)):
+            return state
         outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, Compiled(move.old.build, {}))
         if isinstance(outcome, Refusal) and self._is_worth_insisting(deployment, move):
             outcome = yield from self._insist(deployment, move, outcome)
@@ -190,6 +192,18 @@ class Upkeep:
             )
             return moved if isinstance(moved, State) else outcome
         return outcome
+
+    def _move_into_scraps(self, deployment: Deployment, move: Move) -> Procedure[State | None]:
+        """Where a drain takes more switches than are idle, leave those to segments that cannot be carved."""
+        is_plain = move.old.serial == deployment.target == deployment.serving and not deployment.stuck
+        if not (is_plain and crowding.drains_exceed_idle_switches(self._now())):
+            return None
+        subject, whole = subject_of(self._now().state, deployment, move.old), Compiled(move.old.build, {})
+        carved = yield from self._admission.carve(subject, whole, spares_idle_switches=True)
+        if carved is None:
+            return None
+        outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, carved, may_wait=False)
+        return outcome if isinstance(outcome, State) else None
 
     def _trade_places(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal | None]:
         """Rebuild the release that serves in the room of the paused one, if that can wait elsewhere."""

@@ -23,10 +23,14 @@ COMPILER_VERSION = 2
 
 @dataclass(frozen=True, slots=True)
 class Carving:
-    """These `segments` of the previous split are to be cut into pieces that each pack into a `scrap`."""
+    """These `segments` of the previous split are to be cut into pieces that each pack into a `scrap`.
+
+    One that `drops_repeats` may change every segment, which costs nothing only while none is loaded.
+    """
 
     scrap: SwitchModel
     segments: frozenset[int]
+    drops_repeats: bool = True
 
 
 @dataclass(frozen=True, slots=True)

@@ -39,7 +39,7 @@ MANY_SWITCHES = 32
 
 _CROWDED_BELOW_IDLE_SHARE = 0.3
 KEPT_IDLE_SHARE = 0.08
-"""Only a drain or a repair takes these while there is any other way, since their segments are not recut."""
+"""An edit takes these only if nothing else fits, so that drains and repairs find whole switches."""
 
 _SHARES_OF_THE_SLACK = (0.7, 0.35)
 
@@ -174,9 +174,9 @@ class Site:
     @cached_property
     def idle_allowance(self) -> float:
         """How many idle switches it may take without need: an edit those it frees, and any surplus."""
-        if not self.is_crowded or any(copy.switch in self.avoid for _, copy in each_copy(self.serving)):
+        if not self.is_crowded:
             return math.inf
-        if self.serving is None:
+        if not self.retiring:
             return 0
         is_alone = (self.free == self.capacity).all(axis=1)
         vacated = [

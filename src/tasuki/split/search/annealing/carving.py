@@ -2,7 +2,7 @@
 
 The other segments are closed to the search. A table that is too large for a scrap keeps a piece to
 itself. Every piece fits a whole switch, since it is either a part of an old segment or packs into a scrap.
-Memory is short there, so afterwards a table is repeated only where that saves a byte.
+Memory is short there, so a first version's table is repeated only where that saves a byte.
 """
 
 from dataclasses import replace
@@ -32,7 +32,8 @@ def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start:
         solution = Search(small, limits, effort, origin).run_until_stale(kept, enough_bytes=enough_bytes)
     else:
         solution = effort.measured(graph.solution(origin))
-    solution = _with_fewer_repeats(graph, solution, effort)
+    if carving.drops_repeats:
+        solution = _with_fewer_repeats(graph, solution, effort)
     if start is None:
         return solution
     # An edit need not win back the bytes that the pieces cost, since the room would not allow that.
