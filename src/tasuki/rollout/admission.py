@@ -448,7 +448,9 @@ class Admission:
     ) -> Procedure[Fitted | Refusal]:
         """Give a first version to `fit`. On a crowded fabric, carve it if that adds next to no bytes."""
         carved = yield from self.carve(subject, compiled, spares_idle_switches=True)
-        most_bytes = compiled.build.chain.metadata_bytes + self._now().policy.bytes_for_idle_switches
+        most_bytes = compiled.build.chain.metadata_bytes
+        if crowding.is_crowded(self._now()):
+            most_bytes += self._now().policy.bytes_for_idle_switches
         if carved and carved.build.chain.metadata_bytes <= most_bytes:
             outcome = yield from fit(carved)
             if not isinstance(outcome, Refusal):

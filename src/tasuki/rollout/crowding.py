@@ -7,7 +7,7 @@ from statistics import fmean
 
 from tasuki.place import Chain, first_limits
 from tasuki.place.hosts import Site, idle_share_is_low
-from tasuki.place.hosts.room import KEPT_IDLE_SHARE, MANY_SWITCHES
+from tasuki.place.hosts.room import KEPT_IDLE_SHARE
 from tasuki.place.scraps import fills_a_switch, plan_carving
 from tasuki.rollout import intent
 from tasuki.rollout.jobs import Outcome, Procedure, until
@@ -17,7 +17,7 @@ from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Release
 from tasuki.split import Carving
 
-_FEWEST_TO_JUDGE_BY = 2
+_FEWEST_IN_A_BURST = 4
 _HOSTS_PER_COPY = 0.8
 
 
@@ -128,10 +128,12 @@ class Arrivals:
         """
         situation = self._now()
         programmable = situation.network.census.switches
-        if len(self._copies) < _FEWEST_TO_JUDGE_BY or programmable < MANY_SWITCHES:
+        if not self._copies or situation.memory.newcomers.total() < _FEWEST_IN_A_BURST:
             return False
         wanted = _HOSTS_PER_COPY * fmean(self._copies) * situation.memory.newcomers.total()
-        return len(wanted_segments(situation.state)) + wanted > (1 - KEPT_IDLE_SHARE) * programmable
+        return idle_share_is_low(
+            programmable - len(wanted_segments(situation.state)) - int(wanted), programmable
+        )
 
 
 def find_carving(
