@@ -40,6 +40,8 @@ from tasuki.rollout.upkeep import mean_hops
 
 
 class FullFabric(Churn):
+    tick_s = 0.1
+
     def __init__(self, folder: Path, *, is_verbose: bool = False) -> None:
         self._folder, self._is_verbose = folder, is_verbose
         self._requests: dict[str, Request] = {}

@@ -15,8 +15,8 @@ from tasuki.place.model import ChainSegment
 from tasuki.place.network import Mask
 from tasuki.split.result import Carving
 
-_LARGE_SHARES_OF_A_SWITCH = (0.6, 0.5, 0.4, 0.33, 0.27, 0.22, 0.18)
-_SMALL_SHARES_OF_A_SWITCH = (0.14, 0.1)
+_LARGE_SHARES_OF_A_SWITCH = (0.6, 0.5, 0.4, 0.33, 0.27, 0.22)
+_SMALL_SHARES_OF_A_SWITCH = (0.18, 0.14, 0.1)
 _CHOICE = 1.5
 """The scraps should hold so many times the pieces, since they differ in shape and others want them too."""
 

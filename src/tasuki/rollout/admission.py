@@ -466,7 +466,7 @@ class Admission:
         leaving: frozenset[str] = frozenset(),
     ) -> Procedure[Compiled | None]:
         """Cut up the segments that find no room on a crowded fabric, off the switches it is `leaving`."""
-        if not crowding.is_crowded(self._now()):
+        if not (crowding.is_crowded(self._now()) or self._arrivals.would_fill_the_fabric()):
             return None
         outlook, _ = self.candidates.outlook(subject.deployment)
         finding = partial(
