@@ -12,6 +12,7 @@ import argparse
 import json
 import math
 import time
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -36,7 +37,10 @@ from tasuki.rollout import (
     maintenance_progress,
     reconciler,
 )
+from tasuki.rollout.phases import phases_of
 from tasuki.rollout.upkeep import mean_hops
+
+SLOWEST_SHOWN = 5
 
 
 class FullFabric(Churn):
@@ -76,7 +80,9 @@ class FullFabric(Churn):
             name, body = read_deployment(file)
             request = read_request(name, body)
             self._requests[request.digest] = request
-            submission = Submission(name, request.service, request.digest, Caller("operator"), name)
+            submission = Submission(
+                name, request.service, request.digest, Caller("operator"), name, arrived_s=self.now_s
+            )
             self._unanswered += 1
             self.leader.ask(reconciler.Submit(submission), partial(self._judge, file, name, kind, self.now_s))
             self.wait(self._random.expovariate(1 / gap_s) if gap_s else 0)
@@ -110,6 +116,12 @@ class FullFabric(Churn):
         self.wait(5)
         return f"drain {case}, {len(switches)} switches: {state} after {took_s:.1f} s, {stuck} could not move"
 
+    def slowest_edits(self) -> Iterator[str]:
+        edits = [v for v in self.leader.state.versions.values() if v.number > 1 and v.live_s]
+        for version in sorted(edits, key=lambda version: -sum(phases_of(version).values()))[:SLOWEST_SHOWN]:
+            spent = ", ".join(f"{phase} {spent_s:.1f}" for phase, spent_s in phases_of(version).items())
+            yield f"    {version.deployment} version {version.number}: {spent}"
+
     def describe(self) -> str:
         state = self.leader.state
         placed = [state.target(deployment).placed for deployment in state.deployments.values()]
@@ -142,6 +154,7 @@ def main() -> None:
     print(f"at first: {cluster.describe()}", flush=True)
     cluster.submit_all(sorted((options.workload / "edits").iterdir())[: options.edits], "edits", options.gap)
     print(f"after the edits: {cluster.describe()}", flush=True)
+    print(*cluster.slowest_edits(), sep="\n", flush=True)
     for case in options.drain:
         print(cluster.drain(case), flush=True)
     print(f"{cluster.record}\n    in all {time.process_time():.0f} s of the processor")

@@ -321,6 +321,8 @@ class Occupancy:
     carrying: frozenset[str] = frozenset()
     backups: frozenset[str] = frozenset()
     busy: frozenset[str] = frozenset()
+    twins: Mapping[str, set[str]] = field(default_factory=dict)
+    """On a crowded fabric, the switches that hold the only other copy of some segment on each switch."""
     is_filling_up: bool = False
     """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0

@@ -756,6 +756,8 @@ def find_placement(
     if move is None and (reasons := reserve_faults(situation, deployment, chain)):
         return Refusal(reasons)
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
+    if job.serving and crowding.is_crowded(situation):
+        job = replace(job, occupancy=replace(job.occupancy, twins=crowding.twins(situation)))
     if is_filling_up:
         job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
     placement = job.run(network)

@@ -1,6 +1,7 @@
 """What the leader does differently once few switches are idle. `place/scraps.py` does the sums."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from statistics import fmean
@@ -42,6 +43,16 @@ def drains_exceed_idle_switches(situation: Situation) -> bool:
     return len(requested - idle) > len(spare)
 
 
+def twins(situation: Situation) -> dict[str, set[str]]:
+    """Return for each switch those that cannot be reprogrammed with it: together they hold some segment."""
+    found = defaultdict(set)
+    for release in situation.state.releases.values():
+        for one, other in (copies for copies in release.placement.copies if len(copies) == 2):
+            found[one.switch].add(other.switch)
+            found[other.switch].add(one.switch)
+    return found
+
+
 def idle_switches(situation: Situation) -> frozenset[str]:
     return frozenset(situation.fabric.switches).difference(wanted_segments(situation.state))
 
@@ -76,6 +87,11 @@ class Compaction:
         if situation.observed.down or 0 <= now_s - self._last_s < policy.compact_every_s:
             return None
         self._last_s, wanted = now_s, wanted_segments(state)
+        # Pieces take many switches out of service for a moment, and edits would wait for those.
+        edited_s = max((version.acknowledged_s for version in state.versions.values()), default=-math.inf)
+        is_urgent = len(wanted) > (1 - KEPT_IDLE_SHARE / 3) * situation.network.census.switches
+        if not is_urgent and 0 <= now_s - edited_s < policy.compact_after_edits_s:
+            return None
         self._tried_s = {
             name: at_s for name, at_s in self._tried_s.items() if at_s > now_s - policy.compact_again_after_s
         }

@@ -168,6 +168,7 @@ class Policy:
     worthwhile_bytes_share: float = 0.04
     worthwhile_segments_share: float = 0.2
     """A better split reprograms most of its switches, so it must save that share of bytes, or this."""
+    compact_after_edits_s: float = 10.0
     compact_every_s: float = 2.0
     compact_again_after_s: float = 300.0
     """While too few switches are idle, one segment is tried that often for a move into scraps."""

@@ -198,6 +198,8 @@ class Upkeep:
         is_plain = move.old.serial == deployment.target == deployment.serving and not deployment.stuck
         if not (is_plain and crowding.drains_exceed_idle_switches(self._now())):
             return None
+        if any(all(copy.switch in move.avoid for copy in copies) for copies in move.old.placement.copies):
+            return None  # It would block the drain if it could not move, so it has the first choice.
         subject, whole = subject_of(self._now().state, deployment, move.old), Compiled(move.old.build, {})
         carved = yield from self._admission.carve(subject, whole, spares_idle_switches=True)
         if carved is None:

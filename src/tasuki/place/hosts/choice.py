@@ -264,5 +264,7 @@ class Chooser:
         self._room.take(self._chain.segments[segment], copy)
         if copy in self._kept[segment]:
             return
+        if twins := self._prices.twins.get(copy.switch):
+            self._second_wave += self._prices.second_wave * self._network.mask(twins)
         for uplinks in self._prices.busy_uplinks(copy.switch):
             self._second_wave += self._prices.second_wave * self._network.mask(uplinks - {copy.switch})

@@ -68,6 +68,9 @@ class Prices:
         if not loosely and _has_a_pool(site):
             self.base += _detours(site) if site.serving else _shrinking_the_pool(site)
             self.second_wave = busy = _BUSY
+        elif not loosely and site.serving and site.is_crowded:
+            self.second_wave = busy = _BUSY
+        self.twins = site.occupancy.twins
         hops_per_s, outage_s = site.occupancy.hops_per_s, _outages_s(site)
         shortest_s = outage_s[site.programmable].min(initial=outage_s.max())
         if site.serving:
