@@ -329,7 +329,8 @@ def _set_interim(
 def _owner(situation: Situation, release: Release) -> Deployment | None:
     """Find the deployment of a release that may still be moved, and is of the same version."""
     state = situation.state
-    for deployment in state.deployments.values():
+    for name in users_of_releases(plans_of(state)).get(release.serial, ()):
+        deployment = state.deployments[name]
         movable = [state.release(deployment.target), state.next_release(deployment)]
         is_serving = release.serial == deployment.serving and deployment.target is not None
         if is_serving and deployment.interim is None and must_leave(situation, deployment):

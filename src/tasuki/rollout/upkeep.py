@@ -18,8 +18,9 @@ from tasuki.rollout.admission import Admission, Move, Subject, find_placement, p
 from tasuki.rollout.budget import Budget, generations_to_reprogram
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
-from tasuki.rollout.plans import unsettled_deployments
+from tasuki.rollout.plans import plans_of, unsettled_deployments, users_of_releases
 from tasuki.rollout.policy import Policy
+from tasuki.rollout.room import releases_by_host
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State, version_key
 
@@ -502,13 +503,32 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
     """
     state = situation.state
     avoid = situation.switches_to_avoid()
-    if not (avoid or situation.memory.routes or state.nodes.blocked or misfits(situation)):
-        return {}
+    if (
+        situation.memory.routes
+        or state.nodes.blocked
+        or misfits(situation)
+        or (avoid and situation.memory.drains)
+    ):
+        suspects = list(state.deployments.values())
+    else:
+        suspects = _with_copies_on(state, avoid)
     moves = {}
-    for deployment in sorted(state.deployments.values(), key=partial(_is_whole, state)):
+    for deployment in sorted(suspects, key=partial(_is_whole, state)):
         if move := next(_moves_of(situation, deployment, avoid), None):
             moves[deployment.id] = move
     return moves
+
+
+def _with_copies_on(state: State, switches: frozenset[str]) -> list[Deployment]:
+    if not switches:
+        return []
+    by_host, users = releases_by_host(state.releases), users_of_releases(plans_of(state))
+    names = {
+        name for switch in switches for serial in by_host.get(switch, ()) for name in users.get(serial, ())
+    }
+    return [
+        state.deployments[name] for name in filter(names.__contains__, state.deployments if names else ())
+    ]
 
 
 def forget_what_is_unstuck(situation: Situation) -> None:
@@ -587,7 +607,7 @@ def _is_stalled(situation: Situation, deployment: Deployment) -> bool:
 def _long_blocked(situation: Situation, release: Release) -> set[str]:
     """Return the switches that lack one of its copies, and have long been impossible to drain."""
     switches = set()
-    for segment, copy in release.copies():
+    for segment, copy in release.copies() if situation.state.nodes.blocked else ():
         node = situation.state.node(copy.switch)
         is_overdue = node.blocked and situation.now_s > node.blocked_s + situation.policy.move_after_s
         if is_overdue and segment.id not in situation.loaded(copy.switch):
