@@ -11,7 +11,7 @@ given is true of the state that it is stored in.
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki.place import Occupancy, Routing, is_overloaded
@@ -31,6 +31,7 @@ class Order:
     job: RouteJob
     charges: Mapping[str, Occupancy]
     number: int
+    inevitable_failures: frozenset[str]
     answered_s: float = math.inf
     routing: Routing | None = None
 
@@ -58,7 +59,9 @@ class Order:
             return False
         is_anything_back = not old.nodes | old.draining <= new.nodes | new.draining
         lacks_a_standby = job.chain.service.copies > 1 and 1 in map(len, routing.holders.values())
-        if is_anything_back and (lacks_a_standby or self.release.is_flawed_on(routing)):
+        if is_anything_back and (
+            lacks_a_standby or self.release.is_flawed_on(routing, self.inevitable_failures)
+        ):
             return False
         free_then, free_now = self.job.free_sram_blocks or {}, job.free_sram_blocks or {}
         if any(free_now.get(each) != free_then.get(each) for each in routing.cells_only.values()):
@@ -92,7 +95,10 @@ class RouteOrders:
         return order if order and order.serves(job) else None
 
     def order_lacking(
-        self, jobs: Collection[tuple[Release, RouteJob]], charges: Mapping[str, Occupancy]
+        self,
+        jobs: Collection[tuple[Release, RouteJob]],
+        charges: Mapping[str, Occupancy],
+        inevitable_failures: Callable[[Release], frozenset[str]],
     ) -> bool:
         """Order the routes that these jobs still lack. Say whether their decision should await any."""
         lacking = [
@@ -104,7 +110,7 @@ class RouteOrders:
         for release, job, earlier in lacking:
             if earlier is None or not earlier.is_under_way:
                 self._orders[job.deployment] = Order(
-                    release, job, charges, earlier.number + 1 if earlier else 1
+                    release, job, charges, earlier.number + 1 if earlier else 1, inevitable_failures(release)
                 )
                 self._unsent.append(self._orders[job.deployment])
         return bool(lacking)

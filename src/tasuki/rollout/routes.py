@@ -152,7 +152,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         return False
     if _is_only_passing_by(situation, current, release, back):
         return False
-    if release.is_flawed_on(current.routing) or current.borrows_from:
+    if release.is_flawed_on(current.routing, situation.inevitable_failures(release)) or current.borrows_from:
         return True
     if situation.memory.awaiting_rest or rest.flips_awaiting_rest(situation):
         return True
@@ -683,7 +683,7 @@ class Router:
         """Order what `prepared` would wait for. Say whether these deployments should await that."""
         router = Router(_still_lent(situation, deployments), (), may_wait=False)
         jobs, charges = router._jobs(situation, deployments), charges_of(situation.state, router._lenders)
-        return situation.memory.orders.order_lacking(jobs, charges)
+        return situation.memory.orders.order_lacking(jobs, charges, situation.inevitable_failures)
 
     def _jobs(
         self, situation: Situation, deployments: Sequence[Deployment]
@@ -952,7 +952,8 @@ def _missing(
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.
-    if is_makeshift or (release.is_flawed_on(routing) and not lacks_only_endpoints):
+    is_flawed = release.is_flawed_on(routing, situation.inevitable_failures(release))
+    if is_makeshift or (is_flawed and not lacks_only_endpoints):
         return away.union(hold_downs)
     usual = _usual_nodes(situation, deployment.id, release)
     return (away & usual).union(link for link in hold_downs if link_ends(link) <= usual)

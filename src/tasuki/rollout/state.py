@@ -189,10 +189,13 @@ class Release:
         is_detoured = self.detour_routes and not absent.isdisjoint(self.carrying)
         return self.detour_routes if is_detoured else self.placement.routes
 
-    def is_flawed_on(self, routing: Routing) -> bool:
-        """Say whether routes have a kind of flaw that its primary paths do not."""
-        expected = {warning.code for warning in self.placement.warnings}
-        if not single_failures(routing.warnings) <= single_failures(self.placement.warnings):
+    def is_flawed_on(self, routing: Routing, inevitable: frozenset[str]) -> bool:
+        """Say whether routes have a kind of flaw that its primary paths do not.
+
+        The single failures with the `inevitable` labels do not count.
+        """
+        expected = {SINGLE_FAILURE, *(warning.code for warning in self.placement.warnings)}
+        if not single_failures(routing.warnings) <= single_failures(self.placement.warnings) | inevitable:
             return True
         return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
 
