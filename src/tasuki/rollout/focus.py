@@ -16,7 +16,7 @@ def changing(situation: Situation) -> frozenset[str]:
     """Return the deployments that are between two releases or two sets of routes, or wait for better ones."""
     memory = situation.memory
     do_detours_hinder = bool(memory.awaiting_rest or memory.routes)
-    return frozenset(memory.routes).union(
+    return memory.drain_plan.to_detour.union(memory.routes).union(
         plan.deployment.id
         for plan in unsettled(situation.state)
         if do_detours_hinder or not plan.is_steady or plan.deployment.id in memory.orders

@@ -13,6 +13,7 @@ from tasuki.rollout import (
     buffering,
     clock,
     counters,
+    drain_plan,
     generations,
     giving_up,
     links,
@@ -58,6 +59,7 @@ def step(given: Situation) -> Procedure[State]:
     has_failures = bool(situation.observed.down or situation.observed.troubled)
     switches.advance(situation, may_take=not has_failures)
     upkeep.forget_what_is_unstuck(situation)
+    drain_plan.advance(situation)
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
     has_news = _has_urgent_news(given, situation.state)
@@ -203,7 +205,8 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dic
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
     for name, need in sorted(_needs(situation), key=lambda each: not _is_awaited(state, each[0])):
-        most = policy.renewals_in_a_step if _is_awaited(state, name) else policy.unawaited_renewals_in_a_step
+        is_pressing = need is Need.DRAIN or _is_awaited(state, name)
+        most = policy.renewals_in_a_step if is_pressing else policy.unawaited_renewals_in_a_step
         if only_flips and (need is Need.REPAIR or not _is_awaited(state, name)):
             continue
         is_new = name not in situation.memory.orders

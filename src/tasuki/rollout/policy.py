@@ -92,6 +92,10 @@ class Policy:
     wait_for_a_crowd_s: float = 10.0
     wait_for_each_in_a_crowd_s: float = 0.25
     """Neither waits for longer than the larger of these."""
+    detours_ahead_of_a_drain: int = 32
+    """So many at a time are sought, so that no step takes long."""
+    crowded_claims_every_s: float = 4.0
+    """While a crowd moves, the switches that it has left are claimed this often, and at its end."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     steps_between_retries: int = 4

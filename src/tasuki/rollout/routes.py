@@ -20,7 +20,7 @@ from tasuki.place import (
     most_route_entries,
     pairs_without_an_endpoint,
 )
-from tasuki.rollout import buffering, custody, early_routes, rest, schedule, standbys
+from tasuki.rollout import buffering, custody, drain_plan, early_routes, rest, schedule, standbys
 from tasuki.rollout.giving_up import is_given_up
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
@@ -28,10 +28,11 @@ from tasuki.rollout.jobs import ForJob, Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.links import is_severed
 from tasuki.rollout.losses import is_hit
+from tasuki.rollout.phases import note_detour
 from tasuki.rollout.room import charge_for, charges_of, lasting_entries
 from tasuki.rollout.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.run_states import RunState
-from tasuki.rollout.situation import Situation
+from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
 from tasuki.rollout.sums import others_of, still_fits
 
@@ -52,6 +53,7 @@ class Need(enum.Enum):
     REPAIR = "packets are being lost or buffered, or are on backups"
     CHANGE = "its routes are not those that it would get now"
     FLIP = "its routes are fine, and another release is ready to take over"
+    DRAIN = "its routes are fine, and cross switches that will leave once their copies have moved"
     SCHEDULE = "its routes are fine, and may be in the way of a rollout that the schedule's are not"
 
 
@@ -84,6 +86,8 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.REPAIR if current.routing.stranded else Need.CHANGE
     if can_flip:
         return Need.FLIP
+    if deployment.id in situation.memory.drain_plan.to_detour:
+        return Need.DRAIN
     return Need.SCHEDULE if _is_off_schedule(situation, deployment, current) else None
 
 
@@ -147,7 +151,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
         is_awaited = name in current.missing or not node.segments.isdisjoint(lacking)
         if is_awaited and node.pipeline.number > current.number:
             return True
-    back = rest.what_is_back(situation, current)
+    back = rest.what_is_back(situation, current) - situation.memory.drain_plan.leaving
     if not back or (_is_slow_to_close(situation, current) and not harm(NO_ROUTES, current.routing)):
         return False
     if _is_only_passing_by(situation, current, release, back):
@@ -471,7 +475,10 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
     router = yield from Router.prepared(situation, deployments, may_wait=True)
     for deployment in deployments:
         with situation.containing_faults(deployment.id):
-            yield from _renew(situation, router, deployment, needs[deployment.id])
+            if needs[deployment.id] is Need.DRAIN:
+                yield from _detour_ahead_of_a_drain(situation, router, deployment)
+            else:
+                yield from _renew(situation, router, deployment, needs[deployment.id])
     situation.memory.orders.forget(needs)
 
 
@@ -532,6 +539,31 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
             situation.transition(switch, Cause.NEEDED)
 
     _note_setback(situation, deployment, obstacles)
+
+
+def _detour_ahead_of_a_drain(
+    situation: Situation, router: "Router", deployment: Deployment
+) -> Procedure[None]:
+    state, leaving = situation.state, situation.memory.drain_plan.leaving
+    before = state.generations_of(deployment.id)[-1]
+    after, _ = yield from router.propose(situation, deployment)
+    is_clear = isinstance(after, Generation) and leaving.isdisjoint(after.routing.lasting)
+    if isinstance(after, Refusal) or not is_clear or needless_harm(situation, before, after):
+        drain_plan.make_an_exception(situation, deployment.id)
+    else:
+        install(state, after)
+        record_detour(situation, before, after, leaving)
+
+
+def record_detour(
+    situation: Situation, before: Generation, after: Generation, avoided: frozenset[str]
+) -> None:
+    """Put a detour in its deployment's timeline, unless only backups have moved."""
+    release, crossed = situation.state.release(after.release), sorted(before.routing.carrying & avoided)
+    if release and crossed:
+        note_detour(situation, after.deployment, crossed)
+        details = {"deployment": after.deployment, "version": release.version, "switches": tuple(crossed)}
+        situation.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
 
 
 def _note_setback(situation: Situation, deployment: Deployment, obstacles: tuple[Reason, ...]) -> None:
@@ -693,6 +725,8 @@ class Router:
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     job = route_job(situation, deployment, release)
+                    if leaving := self._leaving(situation, deployment, release):
+                        job = _keeping_off(job, release, leaving)
                     jobs.append((release, self._scheduled(situation, release, job) or job))
         return jobs
 
@@ -743,9 +777,31 @@ class Router:
         release = state.release(serial)
         if release is None:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
+        if leaving := self._leaving(situation, deployment, release):
+            ahead = yield from self._generation_without(situation, deployment, release, leaving)
+            if isinstance(ahead, Generation) and _may_outlast(situation, deployment, release, ahead, leaving):
+                return ahead
+            drain_plan.make_an_exception(situation, deployment.id)
+            self._avoided.pop(deployment.id, None)
+        return (yield from self._generation_without(situation, deployment, release, frozenset()))
+
+    def _leaving(self, situation: Situation, deployment: Deployment, release: Release) -> frozenset[str]:
+        """Return the switches that routes keep off ahead of a drain. A repair or a schedule may need them."""
+        leaving = drain_plan.to_keep_off(situation, deployment.id, release)
+        if not leaving or self._without or self._step or self._lenders:
+            return frozenset()
+        serving = situation.state.release(deployment.serving)
+        return (
+            frozenset() if deployment.lacks_routes or is_a_repair(situation, deployment, serving) else leaving
+        )
+
+    def _generation_without(
+        self, situation: Situation, deployment: Deployment, release: Release, leaving: frozenset[str]
+    ) -> Procedure[Generation | Refusal]:
+        state, now_s = situation.state, situation.now_s
         unscheduled = route_job(situation, deployment, release)
-        if self._without:
-            job = unscheduled = _keeping_off(unscheduled, release, self._without)
+        if self._without or leaving:
+            job = unscheduled = _keeping_off(unscheduled, release, self._without | leaving)
         else:
             job = self._scheduled(situation, release, unscheduled) or unscheduled
         routing = yield from self._route_with_cells(situation, release, job)
@@ -774,7 +830,7 @@ class Router:
         borrows_from = _borrowed_from(state, release, routing, self._lenders)
         is_makeshift = bool(borrows_from or job.without_bypasses)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
-        avoided = self._avoided.get(deployment.id, frozenset())
+        avoided = self._avoided.get(deployment.id, frozenset()) | leaving
         missing = _missing(situation, deployment, release, routing, avoided, is_makeshift=is_makeshift)
         return Generation(
             number=state.next_serial(),
@@ -841,6 +897,19 @@ class Router:
             return order.routing
         answers: Mapping[str, Routing] = yield ForJob(RouteBatch(charges, (job,)))
         return answers.get(job.deployment) or job.run(situation.network, charges)
+
+
+def _may_outlast(
+    situation: Situation, deployment: Deployment, release: Release, new: Generation, leaving: frozenset[str]
+) -> bool:
+    """Say whether a claim of these switches for maintenance would have nothing against a generation."""
+    current = situation.state.current(deployment.id)
+    return not (
+        harm(NO_ROUTES, new.routing)
+        or custody.pinned_by(situation, current, new, leaving)
+        or standbys.lost_standbys(situation, current.routing if current else NO_ROUTES, new.routing, leaving)
+        or unreserved_entries(situation, deployment, release, new.routing)
+    )
 
 
 def _still_lent(situation: Situation, deployments: Sequence[Deployment]) -> frozenset[int]:

@@ -341,6 +341,23 @@ class Counted:
     basis: "Situation | None" = None
 
 
+@dataclass(frozen=True, slots=True)
+class DrainPlan:
+    """Of the `requested` switches, new routes keep off those that are `leaving`. See `drain_plan.py`.
+
+    It `is_crowded` if many of them had copies. `claimed_s` is when some were last claimed. The deployments
+    `to_detour` are the next to get new routes only for the plan, and the `excepted` have no part in it.
+    """
+
+    requested: frozenset[str] = frozenset()
+    leaving: frozenset[str] = frozenset()
+    began_s: float = 0.0
+    is_crowded: bool = False
+    claimed_s: float = -math.inf
+    to_detour: frozenset[str] = frozenset()
+    excepted: frozenset[str] = frozenset()
+
+
 @dataclass(slots=True)
 class Memory:
     """What one leader has tried, so that nothing is tried twice against the same facts.
@@ -357,6 +374,7 @@ class Memory:
     """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
     detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
+    drain_plan: DrainPlan = field(default_factory=DrainPlan)
     orders: RouteOrders = field(default_factory=RouteOrders)
     sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
     """By node and deployment, the last sweep of its buffered packets."""

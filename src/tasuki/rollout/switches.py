@@ -19,7 +19,7 @@ from tasuki.rollout.hardware import restarts
 from tasuki.rollout.indexed import inverted
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.phases import note_detour, note_moments
+from tasuki.rollout.phases import note_moments
 from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
 from tasuki.rollout.room import (
     Wanted,
@@ -38,6 +38,7 @@ from tasuki.rollout.routes import (
     lent_releases,
     needless_harm,
     newly_stranded,
+    record_detour,
     route_job,
     unreserved_entries,
 )
@@ -406,27 +407,30 @@ def _ready_to_drain(situation: Situation) -> list[str]:
     """List the switches under maintenance that no copy is still to leave.
 
     While a crowd of deployments is moving, those that routes cross wait for a while too. Otherwise each that
-    became free would have everyone who crosses it routed again.
+    became free would have everyone who crosses it routed again. The others then go in batches, since each
+    claim must rehearse all the moves.
     """
-    state, policy = situation.state, situation.policy
-    maintained = state.under_maintenance()
-    ready = maintained - _awaiting_moves(state)
-    if ready and len(maintained - ready) >= policy.fewest_in_a_crowd:
+    state, policy, plan = situation.state, situation.policy, situation.memory.drain_plan
+    if not (maintained := state.under_maintenance()):
+        return []
+    awaiting = _awaiting_moves(plans_of(state)).keys() & maintained
+    ready = maintained - awaiting
+    if ready and (
+        len(awaiting) >= policy.fewest_in_a_crowd or (plan.is_crowded and (awaiting or plan.to_detour))
+    ):
         age_s = situation.now_s - max(request.created_s for request in state.maintenance.values())
         if 0 <= age_s < policy.patience_s(len(maintained)):
+            if situation.now_s < plan.claimed_s + policy.crowded_claims_every_s:
+                return sorted(ready - plan.leaving)
             ready = ready.difference(*(each.routing.lasting for each in state.newest_generations().values()))
     return sorted(ready)
 
 
-def _awaiting_moves(state: State) -> set[str]:
-    """Return the switches that stay in service until the copies that replace theirs have taken over."""
-    switches: set[str] = set()
-    for deployment in state.deployments.values() if state.maintenance else ():
-        coming = state.next_release(deployment)
-        if not deployment.is_stuck_on(coming):
-            for release in filter(None, (state.release(deployment.serving), coming)):
-                switches |= release.switches
-    return switches
+@inverted
+def _awaiting_moves(plan: Plan) -> Mapping[str, bool]:
+    """Name the switches that stay in service until the copies that replace theirs have taken over."""
+    releases = () if plan.deployment.is_stuck_on(plan.coming) else filter(None, (plan.serving, plan.coming))
+    return {switch: True for release in releases for switch in release.switches}
 
 
 def _due(situation: Situation, switches: list[str]) -> list[str]:
@@ -752,15 +756,12 @@ def _detour(
         return reasons
     if reasons := standbys.lost_standbys(trial, before.routing, after.routing, switches):
         return reasons
-    release, crossed = state.release(after.release), sorted(before.routing.carrying & switches)
+    release = state.release(after.release)
     is_to_last = not switches.isdisjoint(state.under_maintenance())
     if release and is_to_last and (reasons := _takes_more_entries(trial, deployment, release, before, after)):
         return reasons
     install(state, after)
-    if release and crossed:
-        note_detour(trial, deployment.id, crossed)
-        details = {"deployment": deployment.id, "version": release.version, "switches": tuple(crossed)}
-        trial.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
+    record_detour(trial, before, after, switches)
     return ()
 
 
