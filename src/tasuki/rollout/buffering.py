@@ -157,7 +157,10 @@ def _groups_without_route(
 
     The `silent` switches are taken for dead, although their neighbours may not have fenced them yet.
     """
-    entries = current.routing.entries
+    entries, lasting = current.routing.entries, current.routing.lasting
+    may_wait = current.waits or current.silent_waits or any(node in silent for node in lasting)
+    if not may_wait and lasting <= situation.observed.faultless_on(current.number):
+        return
     ahead = []
     for endpoint in situation.endpoints_of(current):
         for index, entry in enumerate(entries[endpoint]):

@@ -26,6 +26,7 @@ from tasuki.place import Routing
 from tasuki.rollout import early_routes
 from tasuki.rollout.accounts import book_lost_registers
 from tasuki.rollout.giving_up import is_given_up
+from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Generation, Release, Stage, State
 from tasuki.rollout.totals import owner_of
@@ -275,20 +276,26 @@ def _registers(release: Release) -> list[str]:
 
 def _passing_on(routing: Routing, register: str) -> set[str]:
     """Return a register's holders, and the switches that hand it over to its owner."""
-    owner, switches = routing.holders[register][0], set(routing.holders[register])
+    holders = routing.holders[register]
+    return {*holders, *_exporters(routing).get((register, holders[0]), ())}
+
+
+@cached_while_alive
+def _exporters(routing: Routing) -> Mapping[tuple[str, str], list[str]]:
+    """List, by a register and the switch that imports it, the switches that hand it over."""
+    exporters: dict[tuple[str, str], list[str]] = {}
     for node, entries in routing.entries.items():
         for entry in entries:
             action = entry.action
             if not (isinstance(action, Export) and action.purpose is Purpose.HAND_OVER):
                 continue
-            if any(each.id == register for each in action.registers):
-                end, last = node, entry
-                while not isinstance(last.action, Import):
-                    hop = last.groups[0][0]
-                    end, last = hop.node, routing.entries[hop.node][hop.entry]
-                if end == owner:
-                    switches.add(node)
-    return switches
+            end, last = node, entry
+            while not isinstance(last.action, Import):
+                hop = last.groups[0][0]
+                end, last = hop.node, routing.entries[hop.node][hop.entry]
+            for register in action.registers:
+                exporters.setdefault((register.id, end), []).append(node)
+    return exporters
 
 
 # Committing them, and letting the keepers go

@@ -20,12 +20,10 @@ from tasuki.rollout.state import Build, Deployment, Generation, Release, Stage
 
 def what_is_back(situation: Situation, generation: Generation) -> set[str]:
     """Return the nodes and links that a generation had to do without, and that have returned."""
-    back = set()
-    for name in generation.missing:
-        is_node = name in situation.fabric.neighbours
-        if situation.in_service(name) if is_node else name not in situation.state.hold_downs:
-            back.add(name)
-    return back
+    state, observed = situation.state, situation.observed
+    nodes = situation.fabric.neighbours.keys() & generation.missing
+    back = (observed.reports.keys() & nodes).difference(observed.down).difference(state.nodes.out_of_service)
+    return back.union((generation.missing - nodes).difference(state.hold_downs))
 
 
 def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> bool:
