@@ -190,3 +190,22 @@ def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has
         placements._carry_out(placements.held.pop())
         cluster.wait(0.3)
     assert all(isinstance(cluster.leader.answers.get(ticket), Receipt) for ticket in tickets)
+
+
+def test_a_favoured_placement_does_not_wait_behind_those_that_will_stand_back_for_it():
+    cluster = Scenario(small_clos(pods=9), replace(DEFAULT_POLICY, placers=4, races_before_favour=1))
+    placed = []
+
+    def note(job: object) -> bool:
+        if isinstance(job, SituationJob) and job.work.func is admission.find_placement:
+            placed.append(job.work.args[1].name)
+        return False
+
+    SlowJobs(cluster, note)
+    tickets = [
+        cluster.send_version(name, cluster.build(name, "x", blocks=8)) for name in "abcdefghijklmnopqr"
+    ]
+    assert all(isinstance(cluster.answer(ticket), Receipt) for ticket in tickets)
+    before_the_last = placed[: placed.index("r")]
+    # The first to lose takes the placer that it has just left. The second has had to wait for its turn.
+    assert len(before_the_last) - len(set(before_the_last)) >= 2, "".join(placed)

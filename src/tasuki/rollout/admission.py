@@ -686,7 +686,7 @@ class Admission:
         for is_last_try in (False, False, True):
             were_away = self._now().reprogramming()
             attempt = self._place_once(placing, search, sees_rivals=not (placing.dry or is_last_try))
-            placement, rivals = yield from self._races.favour(attempt) if is_favoured else attempt
+            placement, rivals = yield from self._races.favour(search, attempt) if is_favoured else attempt
             is_first_of_an_edit = not (placing.move or placing.dry or search.races_lost or is_last_try)
             if (
                 isinstance(placement, Placement)
@@ -705,7 +705,7 @@ class Admission:
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         # A drain moves most deployments at once, and an edit must not wait in line behind them all.
         placers = max(1, self._now().policy.placers - (1 if placing.move else 0))
-        yield from until(lambda: self.placing < placers)
+        yield from until(lambda: self.placing < placers or self._races.favoured is search)
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:
             outlook, rivals = self._supposed(placing), []

@@ -15,36 +15,40 @@ from tasuki.rollout.walkthrough import Obstacle
 
 
 class Races:
-    """Favours one placement at a time. Others go on beside it, and let it come to the gate first."""
+    """Favours one placement at a time. Others go on beside it, and let it come to the gate first.
+
+    The `favoured` search waits in no line for a placer. All those ahead of it would be placed on the same
+    fabric while they stand back, and all but one of them would lose.
+    """
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
-        self._is_one_favoured = False
+        self.favoured: Search | None = None
         self._standing_back = 0
 
-    def favour(self, placing: Procedure[Outcome]) -> Procedure[Outcome]:
+    def favour(self, search: "Search", placing: Procedure[Outcome]) -> Procedure[Outcome]:
         """Make a placement that nobody overtakes. If its turn is long in coming, it takes its chance."""
         deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
         yield from until(lambda: self._is_free() or self._now().now_s >= deadline_s)
         if not self._is_free():
             return (yield from placing)
-        self._is_one_favoured = True
+        self.favoured = search
         try:
             return (yield from placing)
         finally:
-            self._is_one_favoured = False
+            self.favoured = None
 
     def stand_back(self) -> Procedure[None]:
         """Wait for the favoured placement. That is bounded, so that one tenant cannot stall the others."""
         deadline_s = self._now().now_s + self._now().policy.give_way_s
         self._standing_back += 1
         try:
-            yield from until(lambda: not self._is_one_favoured or self._now().now_s >= deadline_s)
+            yield from until(lambda: self.favoured is None or self._now().now_s >= deadline_s)
         finally:
             self._standing_back -= 1
 
     def _is_free(self) -> bool:
-        return not self._is_one_favoured and not self._standing_back
+        return self.favoured is None and not self._standing_back
 
 
 @dataclass(slots=True)
