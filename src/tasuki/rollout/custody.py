@@ -223,7 +223,7 @@ def left_behind(situation: Situation, current: Generation | None, routing: Routi
     """Return the registers whose owner on these routes would run without cells that still exist."""
     registers = set()
     for register in filter(_is_the_tenants, routing.holders):
-        passing_on = _passing_on(routing, register)
+        passing_on = _all_passing_on(routing)[register]
         if any(passing_on.isdisjoint(each) for each in needed(situation, current, register)):
             registers.add(register)
     return registers
@@ -272,6 +272,11 @@ def _is_the_tenants(register: str) -> bool:
 
 def _registers(release: Release) -> list[str]:
     return [register.id for segment in release.chain.segments for register in segment.registers]
+
+
+@cached_while_alive
+def _all_passing_on(routing: Routing) -> dict[str, set[str]]:
+    return {register: _passing_on(routing, register) for register in filter(_is_the_tenants, routing.holders)}
 
 
 def _passing_on(routing: Routing, register: str) -> set[str]:

@@ -110,7 +110,8 @@ class Node:
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
         self._senders_in_force: tuple[SenderRule, ...] = ()
-        self._has_lock = self.has_announced_traffic = self._is_closed = False
+        self._lock_depth = 0
+        self.has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
         self._next_tick: asyncio.TimerHandle | None = None
@@ -176,18 +177,25 @@ class Node:
         if self._hosts:
             self._hosts.bequeath_large_frames()
 
-    @contextlib.contextmanager
-    def exclusive(self) -> Iterator[None]:
+    def exclusive(self) -> "Node":
         """Takes a turn, during which no packet moves. Turns may be nested, and must not await."""
-        is_outermost = not self._has_lock
-        with self._locked():
-            if is_outermost and not self._is_closed:
+        return self  # Every message takes a turn, so a generator would cost too much.
+
+    def __enter__(self) -> None:
+        self._lock()
+        try:
+            if self._lock_depth == 1 and not self._is_closed:
                 self._take_upcalls()
-            try:
-                yield
-            finally:
-                if not self._is_closed:
-                    self._carry_out()
+        except BaseException:
+            self._unlock()
+            raise
+
+    def __exit__(self, *_: object) -> None:
+        try:
+            if not self._is_closed:
+                self._carry_out()
+        finally:
+            self._unlock()
 
     # From the controller
 
@@ -446,15 +454,20 @@ class Node:
 
     @contextlib.contextmanager
     def _locked(self) -> Iterator[None]:
-        if self._has_lock:
-            yield
-            return
-        self._datapath.lock()
-        self._has_lock = True
+        self._lock()
         try:
             yield
         finally:
-            self._has_lock = False
+            self._unlock()
+
+    def _lock(self) -> None:
+        if not self._lock_depth:
+            self._datapath.lock()
+        self._lock_depth += 1
+
+    def _unlock(self) -> None:
+        self._lock_depth -= 1
+        if not self._lock_depth:
             self._datapath.unlock(self._awaited_activity())
 
     def _awaited_activity(self) -> int:

@@ -495,8 +495,7 @@ class NodeMachine:
     def awaited(self) -> frozenset[str]:
         """The neighbours to probe even while idle."""
         if self._awaited is None:
-            awaited = [each.awaited() for each in self._generations.values() if each.may_await()]
-            self._awaited = self._probes.neighbours.union(*awaited)
+            self._awaited = self._probes.neighbours.union(*[g.awaited() for g in self._generations.values()])
         return self._awaited
 
     def progress(self) -> dict[int, Progress]:

@@ -3,7 +3,7 @@
 import enum
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol, cast
 
@@ -263,6 +263,9 @@ class Vertex:
         """Each distinct hop of every group, once."""
         return list(dict.fromkeys(hop for group in self.entry.groups.values() for hop in group))
 
+    def neighbours(self) -> tuple[str, ...]:
+        return (*self.entry.sources, *(hop.node for hop in self.hops()))
+
     def live_hops(self) -> list[Hop]:
         return list(filter(self.is_live, self.hops()))
 
@@ -330,7 +333,8 @@ class Generation:
         self.admitted: Counter[str] = Counter()
         self.net_sent: Counter[str] = Counter()
         self.buffered: set[tuple[int, int]] = set()
-        self._has_streams = any(entry.watched for entry in routes.entries)
+        streams = (vertex for vertex in self.vertices if vertex.entry.watched)
+        self._stream_neighbours = frozenset(each for vertex in streams for each in vertex.neighbours())
         self._faultless = Progress(Phase.INSTALLED)
 
     @property
@@ -428,17 +432,14 @@ class Generation:
         self.unconfirmed.discard(neighbour)
         self.inbound[neighbour] = self.outbound[neighbour] = 0
 
-    def may_await(self) -> bool:
-        """A quick test for whether any neighbour can be `awaited`. Most generations fail it."""
-        is_closing = self.superseded or not self.open_vertices
-        return (
-            bool(is_closing or self.unbound or self.recovering or self.refused)
-            or self.is_doubted
-            or self._has_streams
-        )
-
-    def awaited(self) -> Iterator[str]:
+    def awaited(self) -> Iterable[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
+        is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
+        if is_wholly_open and not (self.unbound or self.recovering or self.refused or self.is_doubted):
+            return self._stream_neighbours  # So it is with all but a few of the hundreds on a spine.
+        return self._awaited_amid_changes()
+
+    def _awaited_amid_changes(self) -> Iterator[str]:
         yield from self.unbound.difference(self.dead, self.loading)
         yield from (neighbour for neighbour, step in self.recovering.items() if step is not Recovery.DOWN)
         if self.superseded or not self.open_vertices:
@@ -451,5 +452,4 @@ class Generation:
         for vertex in self.vertices if self.awake else ():
             # A stream's messages outlast its edges, and a holder may still be waiting for one.
             if vertex.entry.watched and (self.superseded or not vertex.closed):
-                neighbours = (*vertex.entry.sources, *(hop.node for hop in vertex.hops()))
-                yield from (each for each in neighbours if each not in self.recovering)
+                yield from (each for each in vertex.neighbours() if each not in self.recovering)
