@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -177,3 +178,10 @@ async def test_a_leader_is_taken_for_gone_if_its_machine_is_silent_and_not_if_on
         address = "{}:{}".format(*paused.getsockname())
         assert not await orchestrator.is_dead_or_cut_off(address)
         assert await orchestrator.is_dead_or_cut_off(address)  # With its queue full, it answers no more.
+
+
+async def test_a_follower_that_stalls_does_not_take_the_leaders_machine_for_silent(monkeypatch):
+    monkeypatch.setattr(orchestrator, "LOST_MACHINE_AFTER_S", 0.5)
+    with socket.create_server(("127.0.0.1", 0)) as leader:
+        asyncio.get_running_loop().call_soon(time.sleep, 0.6)
+        assert not await orchestrator.is_dead_or_cut_off("{}:{}".format(*leader.getsockname()))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import gc
+import socket
 import sys
 from collections.abc import Callable, Collection
 
@@ -131,10 +132,14 @@ async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, abse
 
 
 async def is_dead_or_cut_off(address: str) -> bool:
-    """Say whether no connection can be made. A kernel takes one even for a paused or busy process."""
+    """Say whether no connection can be made. A kernel takes one even for a paused or busy process.
+
+    The kernel does the waiting too. A timer of this event loop would run out if this process were starved.
+    """
     try:
-        async with asyncio.timeout(LOST_MACHINE_AFTER_S):
-            _, connection = await asyncio.open_connection(*host_and_port(address))
+        connection = await asyncio.to_thread(
+            socket.create_connection, host_and_port(address), LOST_MACHINE_AFTER_S
+        )
     except OSError as error:
         is_unreachable = error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH)
         return is_unreachable or isinstance(error, ConnectionRefusedError | TimeoutError)
