@@ -5,9 +5,10 @@ import json
 import pytest
 from finsy.proto import p4r
 
+from tasuki.client.changes import Change, changes_between, changes_from_live
 from tasuki.errors import InputError
 from tests.p4runtime.test_keeping import submit, undo, write
-from tests.support.p4runtime import INSERT, PROGRAM, frame
+from tests.support.p4runtime import INSERT, PROGRAM, document, frame
 
 HIGH, LOW = ("high", "exact", 8), ("low", "exact", 8)
 
@@ -123,3 +124,11 @@ def test_key_changes_that_are_not_of_the_programs_table_are_refused(new_switch):
     keys = [{"name": "low", "kind": "exact", "bits": 8}]
     with pytest.raises(InputError, match="key_changes"):
         new_switch(**keyed_by(HIGH, LOW), key_changes={"ingress.hosts": [{"old": keys, "new": keys}]})
+
+
+def test_a_version_whose_keys_have_changed_can_be_compared_with_others(new_switch):
+    switch = new_switch(**keyed_by(HIGH, LOW))
+    switch.deploy(**keyed_by(LOW, HIGH))
+    client, other_keys = switch.rig.client, Change("~", "table ingress.hosts", "keys")
+    assert other_keys in changes_between(client, switch.name, 1, 2)
+    assert other_keys in changes_from_live(client, switch.name, document(switch.vni, **keyed_by(HIGH, LOW)))

@@ -23,6 +23,7 @@ _PASSED_OVER = (
     "entries",
     "keep_entries",
     "added_params",
+    "key_changes",
     "p4info",
     "cookie",
     "tests",
