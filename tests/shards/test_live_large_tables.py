@@ -48,6 +48,14 @@ def test_a_large_file_keeps_its_writes_through_an_edit_an_undo_and_a_drain(tenan
     assert head.counts == {"big": COUNT + 4998}
 
 
+def test_a_large_file_that_is_sent_again_with_its_key_gets_its_first_answer_after_another_edit(tenant):
+    client, program = tenant.rig.client, large_program(SIZE)
+    mine, shorter = (tenant.document(program, table_entries=rows(range(n, COUNT))) for n in (0, 3000))
+    assert client.apply("app", mine, idempotency_key="mine").version == 1
+    client.apply("app", shorter)
+    assert client.apply("app", mine, idempotency_key="mine").version == 1
+
+
 def test_a_body_that_is_too_long_for_memory_is_taken_all_the_same(tenant):
     keys = json.loads(tenant.document(large_program(SIZE), table_entries=rows(range(COUNT))))
     body, sent = json.dumps(keys, indent=150).encode(), []

@@ -84,12 +84,15 @@ class Client:
     ) -> api.Acknowledgement:
         """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives.
 
-        Of a large one, only the rows that the latest version lacks are sent. `on_progress` hears how many
-        bytes are sent, and of how many.
+        Of a large one, only the rows that the latest version lacks are sent, unless it has an
+        `idempotency_key`. `on_progress` hears how many bytes are sent, and of how many.
         """
         key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version, "message": message}
         whole = Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
-        return self._send_deployment(api.Acknowledgement, name, replace(whole, on_progress=on_progress))
+        whole = replace(whole, on_progress=on_progress)
+        if idempotency_key:  # A repeat must be the same request, whichever version is the latest by then.
+            return self._ask(api.Acknowledgement, whole)
+        return self._send_deployment(api.Acknowledgement, name, whole)
 
     def _send_deployment(self, kind: type[Answer], name: str, whole: Request) -> Answer:
         if whole.body and len(whole.body) >= LARGE_ROWS_BYTES:
