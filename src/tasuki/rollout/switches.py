@@ -123,7 +123,7 @@ def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
     known = situation.known_of_switches()
     asked, lacking = known.get(_all_that_lack, (None, list[str]()))
     if asked is not wanted:
-        lacking = [switch for switch in wanted if _lacks_a_segment(situation, switch, wanted)]
+        lacking = sorted(switch for switch in wanted if _lacks_a_segment(situation, switch, wanted))
         known[_all_that_lack] = wanted, lacking
     return list(lacking)
 
