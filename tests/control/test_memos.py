@@ -159,6 +159,7 @@ def test_a_memo_forgets_what_later_versions_do_not_use():
 
 async def test_a_deployment_returns_to_its_own_memo_and_does_without_one_that_is_lost():
     with contextlib.closing(Workers(clos(), preload=[], splitters=2)) as workers:
+        await until(lambda: workers.idle_splitters == 2)  # A prompt one goes before a warm one.
         run = partial(workers.run, token)
         owners = [("ann", "a@1"), ("bob", "a@1"), ("ann", "b@2"), (None, "a@1")]
         tokens = [await run(tenant, deployment=name) for tenant, name in owners]

@@ -81,7 +81,7 @@ def test_a_packet_with_a_path_outlasts_several_failures_and_a_leader_that_is_awa
     unconfirmed = [
         packet
         for register, arbiter in routing.arbiters.items()
-        if victims >= {arbiter, routing.holders[register][1]}
+        if how == "kill" and victims >= {arbiter, routing.holders[register][1]}
         for packet in cluster.promises.met[register]
         if packet.sent_s == first_s
     ]

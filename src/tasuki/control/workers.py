@@ -112,6 +112,10 @@ class Workers:
         self._start_up_to("route", self._routers)
 
     @property
+    def idle_splitters(self) -> int:
+        return len(self._idle["split"]) + len(self._idle["prompt split"])
+
+    @property
     def idle_routers(self) -> int:
         return len(self._idle["route"])
 

@@ -50,7 +50,9 @@ def _wanted_by_switch(plan: Plan) -> Wanted:
 
 @mapped
 def _joined(by_deployment: Mapping[str, Mapping[str, LoadedSegment]]) -> Mapping[str, LoadedSegment]:
-    return {name: segment for _, segments in sorted(by_deployment.items()) for name, segment in segments.items()}
+    return {
+        name: segment for _, segments in sorted(by_deployment.items()) for name, segment in segments.items()
+    }
 
 
 @cached_while_alive
