@@ -39,12 +39,14 @@ and rebuilt it at each switch. With a process for each worker it is 26 s.
   Counting by cause showed that a detour round a rack's switch is *flawed*, so it missed everything that was away, and was renewed whenever any other tenant's switch came back.
   Of 346 renewals, 208 gave the same warnings again. `_is_only_passing_by` ends most of those: among 200 tenants, route jobs for an edit fell from 15 to 20, in two runs, to 11.
 - **"Stale routes are as good as routes laid a moment earlier."** Not if they are flawed. A wave that was halved reused routes which had no standby, and left a register on one holder. Three scenarios caught it.
+- **"A derived table is a pure function of its source."** Its contents are, but not its order. Switches were claimed in that order, so a seed no longer replayed.
 - **Waves as connected groups of switches** grew while their detours were ordered, and had them ordered again. A wave now stays as it was ordered. That did not lower the 10 to 14 route jobs for each edit of a burst.
 
 ## Edits faster than switches reprogram
 
 Each edit overtook the last. At one every 0.4 s, none of 40 was live until the stream ended, after 16.8 s. Always waiting for the last flip would queue edits without bound, and let a bad version go live that a quick fix could have stopped.
 With a gap *g*, overtaking costs the earlier edit *g*, and waiting costs the later a wave less *g*. So an edit waits only after half a wave (`overtaking.py`).
+The same 40 then had a median of 1.5 s, and the slowest took 2.3 s.
 
 ## What is left
 

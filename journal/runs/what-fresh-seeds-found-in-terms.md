@@ -37,3 +37,6 @@ A cluster shows such a fault only if a later undo happens to bring it out. So th
 set aside after each edit. That makes about 300 steps a second on a core, where a cluster makes four. Before the fix, 21 of 100 runs of 100 steps disagreed, and after it none of 1,500 fresh ones.
 It showed a third breach: a row that was deleted and inserted again, in a table with no priorities, lost its order in the full merge only.
 Reading the short cut showed a fourth: a file's row that had no place in a controller's program came back with that file only if some other row had changed.
+
+With the merge mended (1154e56e), the seeds from 3,001,000 agreed for 78,450 steps, until the run was stopped because the code had moved on.
+Three of them ended early, with a write of a session that was refused for a minute. A replay passed. Each came just over 600 s after its controller had connected, which was the deadline of the test's own stream.
