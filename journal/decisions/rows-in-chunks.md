@@ -40,9 +40,9 @@ copying a bank's image from the loader to its switch.
   manifests in the sweep, the backups, the quota and the controllers' cache. Compressed, a million rows take 11 MB in a document and 8 MB
   in a bank, so the chunks were put inside those blobs instead, and every stored blob still stands by itself. The price: an edit of code
   stores 11 MB, and one more row stores 25 MB and has its hosts load the whole bank again. Not built.
-- **A file's small change as a write over the old base**, so that no bank is loaded. It would save about 2 s of one more row. But every
+- **A file's small change as a write over the old base**, so that no bank is loaded. It would save an estimated 2 s of one more row. But every
   plain edit would then go through the leader's merge, and the base would drift from the file. Not built.
-- **A native hash table for the leader's entries.** It would take a third of the memory. Lists and dictionaries reached 500,000 rows a
+- **A native hash table for the leader's entries.** It would take an estimated third of the memory. Lists and dictionaries reached 500,000 rows a
   second on the leader's thread without it. Not built.
 - **Native code that also rejects rows.** It would word errors twice. Instead it passes over whatever is unusual, and Python reads that.
   Tests damage rows at random, and require that whatever is read natively gets the bytes that Python gives it.
@@ -55,5 +55,6 @@ copying a bank's image from the loader to its switch.
 
 - The native layout was expected to bring a replica's writes to 1 µs. Half of the 3.3 that remained was `RowCounters.take`, which a table
   has as soon as it supports time-outs.
+- Ten million rows were expected to need only a higher limit on the body. The first try was cut off at 128 MiB, by a second limit on each connection.
 - The first page size of a listing counted one row too many when a page ended by its count, and so left out one row in 8,000. The live
   test of 29,000 rows found that before it landed.
