@@ -125,14 +125,7 @@ def test_a_pod_that_is_cut_off_for_a_moment_loses_at_most_a_second():
         assert max(lost_after_s(cluster, failed_s), default=0) <= 1
 
 
-_ENDS_ALL_LINKS = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A switch that wakes ends all its links, unread packets and all.",
-)
-
-
-@pytest.mark.parametrize("rack_wakes_first", [False, pytest.param(True, marks=_ENDS_ALL_LINKS)])
+@pytest.mark.parametrize("rack_wakes_first", [False, True])
 def test_a_backlog_that_waits_on_a_leaf_is_not_passed_by_packets_that_an_earlier_repair_holds(
     rack_wakes_first,
 ):

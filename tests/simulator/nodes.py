@@ -233,8 +233,9 @@ class Wiring:
         return not process.paused and self.processes.get(process.name) is process
 
     def _answers(self, process: Process, neighbour: str) -> bool:
+        """A node that wakes answers nothing before its first turn. What it said earlier earns no trust."""
         peer = self.processes.get(neighbour)
-        return not (peer and peer.paused) and not (
+        return not (peer and (peer.paused or peer.was_paused)) and not (
             self.cut and frozenset((process.name, neighbour)) in self.cut
         )
 

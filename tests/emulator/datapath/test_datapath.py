@@ -192,6 +192,21 @@ def test_a_node_that_wakes_to_find_itself_fenced_by_one_neighbour_answers_no_oth
     assert bench.frames_on(IN) == ([] if was_fenced else [(frames.ALIVE, b"")])
 
 
+def test_a_node_that_wakes_sends_its_backlog_only_to_a_neighbour_that_answers_afresh(new_bench):
+    """The neighbour may have been paused too, and would then end the session with the packets unread."""
+    bench = new_bench(fence_s=1)
+    bench.far_ends[OUT].sendall(frame(frames.ALIVE))
+    time.sleep(0.6)
+    bench.feed(packets(b"backlog"))
+    assert bench.frames_on(OUT) == [(frames.PROBE, b"")]
+    for _ in range(10):  # A starved node reads every answer as late as that.
+        bench.far_ends[OUT].sendall(frame(frames.ALIVE))
+        time.sleep(0.6)
+        if sent := bench.sent():
+            break
+    assert sent == [(NEXT_TAG, b"backlog")]
+
+
 @pytest.mark.parametrize("has_lain_unread", [True, False])
 def test_a_node_with_no_timer_tells_being_fenced_from_a_neighbour_that_leaves(new_bench, has_lain_unread):
     bench = new_bench(fence_s=0.4)

@@ -15,6 +15,7 @@ import os
 import select
 import socket
 import struct
+import sys
 import termios
 from collections.abc import Mapping
 from dataclasses import replace
@@ -78,6 +79,7 @@ class Link:
         self._probed_at = math.inf
         self._unread, self.unsent = bytearray(), bytearray()
         self.read_bytes = 0
+        self._stale_bytes = 0  # So much of the session had come when this node last woke from a pause.
         self._backlog = Backlog(self._shared)
         self._blocked = False  # A message has gone to Python, and no packet may overtake it.
         self._stalled = False  # Nothing is read until Python has caught up.
@@ -113,8 +115,19 @@ class Link:
         """Whether the neighbour has ended the session after something that this node has yet to read."""
         if self._socket < 0 or not self._has_ended():
             return False
-        has_unread = any(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)))
-        return has_unread and _since_last_data_s(self._socket) >= unread_for_s
+        return bool(self._unread_bytes()) and _since_last_data_s(self._socket) >= unread_for_s
+
+    def distrust_unread(self) -> None:
+        """Takes what came while this node stood still for no sign that the neighbour is running now.
+
+        The answer to the next probe counts however late it is read, or a starved node would never send.
+        """
+        has_asked_again = self._probed_at < math.inf and self._stale_bytes >= max(self.read_bytes, 1)
+        if self._socket >= 0 and not has_asked_again and (size := self._unread_bytes()):
+            self._stale_bytes = self.read_bytes + size
+
+    def _unread_bytes(self) -> int:
+        return int.from_bytes(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)), sys.byteorder)
 
     def probe_if_idle(self) -> None:
         if self.watched and self._quiet() > WATCH / 2:
@@ -256,7 +269,9 @@ class Link:
         if self._silent:
             self._tell(Upcall.HEARD)
         self._shared.wants_python |= self.queued and self._quiet() >= _TRUST
-        self._heard_at, self._probed_at, self._silent = self._shared.now, math.inf, False
+        if self.read_bytes > self._stale_bytes:
+            self._heard_at = self._shared.now
+        self._probed_at, self._silent = math.inf, False
         self._take_frames()
 
     def resume(self) -> None:

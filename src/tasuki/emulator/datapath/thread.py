@@ -125,13 +125,15 @@ class PythonDatapath:
         before, long_s = self._woke_at, WATCH * shared.fence_s
         shared.read_clock()
         self._woke_at = shared.now
+        if shared.now - before <= long_s:
+            return
         # With no timer set, only what has long lain unread tells a pause from idleness.
         unread_for_s = 0 if shared.now > self._watch_at + long_s else long_s
-        if shared.now - before > long_s and any(
-            each.has_fenced_us(unread_for_s) for each in self._links.values()
-        ):
-            for link in self._links.values():
+        was_fenced = any(each.has_fenced_us(unread_for_s) for each in self._links.values())
+        for link in self._links.values():
+            if was_fenced:
                 link.end_session()
+            link.distrust_unread()
 
     def _watch_links(self) -> None:
         """Probes the idle links whose silence matters, and reports the probes that have had no answer."""

@@ -38,7 +38,7 @@ typedef struct {
     bool queued;   /* Python has something to send first. */
     bool silent;   /* Python has been told of a probe with no answer. */
     bool watched, tapped;
-    u64 read_bytes;
+    u64 read_bytes, stale_bytes;
     double heard_at, spoke_at, probed_at, behind_since; /* The last two are 0 for never. */
     double queued_bytes, reserve_bytes;
     Bucket credit;

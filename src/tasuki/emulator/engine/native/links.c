@@ -44,6 +44,7 @@ void open_session(Datapath *self, Link *link, int socket) {
     close_session(self, link);
     link->socket = socket;
     link->heard_at = link->spoke_at = self->now;
+    link->stale_bytes = 0;
     set_interest(self, link);
 }
 
@@ -300,7 +301,8 @@ static void read_link(Datapath *self, Link *link) {
     if (link->silent)
         tell(self, link, HEARD, (Frame){0});
     self->wants_python |= link->queued && !is_trusted(self, link);
-    link->heard_at = self->now;
+    if (link->read_bytes > link->stale_bytes)
+        link->heard_at = self->now;
     end_probe(self, link);
     take_frames(self, link);
 }
@@ -333,9 +335,21 @@ void resume_links(Datapath *self) {
     }
 }
 
+static int unread_bytes(Link *link) {
+    int size = 0;
+    ioctl(link->socket, FIONREAD, &size);
+    return size;
+}
+
+static void distrust_unread(Link *link) {
+    bool has_asked_again = link->probed_at && link->stale_bytes && link->stale_bytes >= link->read_bytes;
+    int size = link->socket < 0 || has_asked_again ? 0 : unread_bytes(link);
+    if (size)
+        link->stale_bytes = link->read_bytes + size;
+}
+
 static bool has_fenced_us(Link *link, double unread_for_s) {
-    int unread_bytes = 0;
-    if (link->socket < 0 || !has_ended(link) || ioctl(link->socket, FIONREAD, &unread_bytes) || !unread_bytes)
+    if (link->socket < 0 || !has_ended(link) || !unread_bytes(link))
         return false;
     struct tcp_info info = {0};
     getsockopt(link->socket, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info});
@@ -352,9 +366,11 @@ void wake(Datapath *self) {
     bool was_fenced = false;
     FOR_EACH(Link, link, self->links)
         was_fenced |= has_fenced_us(link, self->now > self->watch_at + long_s ? 0 : long_s);
-    FOR_EACH(Link, link, self->links)
+    FOR_EACH(Link, link, self->links) {
         if (was_fenced && link->socket >= 0)
             end_session(self, link);
+        distrust_unread(link);
+    }
 }
 
 /* Probes the idle links whose silence matters, and reports the probes that have had no answer. */
