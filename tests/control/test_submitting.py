@@ -506,3 +506,10 @@ async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):
     app.leader.began_s -= RETURN_WITHIN_S
     await switch.wait_for_what_was_cut_short()
     assert not DeploymentWrites("next", Stored(receipts=writes._receipts)).cut_short
+
+
+async def test_an_edit_finds_no_meters_in_a_deployment_that_has_gone_since_it_began(app):
+    await app.put(PLAIN.keys())
+    known = intent.find(app.leader.state, "app")
+    assert (await app.http.delete(PATH)).status_code == 204
+    assert await app.leader.entries.meter_rates(replace(known, target=app.leader.state.serial + 1)) == {}

@@ -385,7 +385,8 @@ class Entries:
 
     async def meter_rates(self, deployment: Deployment) -> Mapping[str, Mapping[bytes, bytes]]:
         """Return the present rates of its direct meters' rows, which say where their buckets are."""
-        target = self._state.release(deployment.target)
+        latest = self._state.deployments.get(deployment.id)  # It may have moved or gone since the edit began.
+        target = self._state.release(latest.target) if latest else None
         if target is None or not any(each.name.startswith(BUCKETS_PREFIX) for each in target.build.registers):
             return {}
         with contextlib.suppress(NotFoundError):  # They are damaged, and this very edit may heal them.
