@@ -35,12 +35,12 @@ class Machines(Processes):
         names = control + nodes
         super().__init__(fabric, folder / names[0])
         self._file = folder / "machines.cluster"
-        self._addresses = {name: f"10.77.0.{number}" for number, name in enumerate(names, 1)}
+        self.addresses = {name: f"10.77.0.{number}" for number, name in enumerate(names, 1)}
         self._holders: dict[str, subprocess.Popen] = {}
         folder.mkdir()
         self._cable()
         arguments = ["cluster", "init", fabric, "--out", self._file, "--deliver-to", NETWORK, *options]
-        for name, address in self._addresses.items():
+        for name, address in self.addresses.items():
             arguments += [
                 "--control-machine" if name in control else "--machine",
                 f"{name}={address}",
@@ -49,10 +49,10 @@ class Machines(Processes):
 
     @property
     def states(self) -> list[Path]:
-        return [self.state.with_name(name) for name in self._addresses]
+        return [self.state.with_name(name) for name in self.addresses]
 
     def command_on(self, state: Path) -> list[object]:
-        return [*self._inside(state.name), command()]
+        return [*self.inside(state.name), command()]
 
     def machine_of(self, name: str) -> str:
         return next(process["state"].name for process in self.listed() if process["name"] == name)
@@ -69,10 +69,10 @@ class Machines(Processes):
         """Return what drops all traffic from each source to its target, within a few milliseconds."""
         scripts = defaultdict(str)
         for source, target in ways:
-            rule = f"add rule ip cuts arriving ip saddr {self._addresses[source]}"
+            rule = f"add rule ip cuts arriving ip saddr {self.addresses[source]}"
             scripts[target] += f"{rule} meta l4proto tcp reject with tcp reset\n" * resets + f"{rule} drop\n"
         waiting = {
-            target: subprocess.Popen([*self._inside(target), "nft", "-f", "-"], stdin=subprocess.PIPE)
+            target: subprocess.Popen([*self.inside(target), "nft", "-f", "-"], stdin=subprocess.PIPE)
             for target in scripts
         }
 
@@ -85,13 +85,23 @@ class Machines(Processes):
 
         return cut
 
+    def cap(self, machine: str, *, mbps: int, queue_ms: int) -> None:
+        """Have the bridge drop what a machine is sent beyond a rate, once the queue for its cable is full."""
+        bucket = f"qdisc replace dev to-{machine} root tbf rate {mbps}mbit burst 16k latency {queue_ms}ms"
+        subprocess.check_call(["tc", *bucket.split()])
+
+    def lose(self, source: str, target: str, percent: int) -> None:
+        """Drop a random share of what one machine sends to another."""
+        rule = f"ip saddr {self.addresses[source]} numgen random mod 100 < {percent} drop"
+        self._nft(target, f"add rule ip cuts arriving {rule}")
+
     def heal(self) -> None:
-        for machine in self._addresses:
+        for machine in self.addresses:
             self._nft(machine, "flush chain ip cuts arriving")
 
     def destroy(self, machine: str) -> None:
         """Kill all that a machine runs, and empty its disk."""
-        supervisor, names = self._supervisors[list(self._addresses).index(machine)], self.nodes_on(machine)
+        supervisor, names = self._supervisors[list(self.addresses).index(machine)], self.nodes_on(machine)
         supervisor.kill()
         self.signal(names, signal.SIGKILL)
         supervisor.wait()
@@ -100,7 +110,7 @@ class Machines(Processes):
 
     def replace(self, machine: str) -> None:
         """Start an empty machine at the address of one that was destroyed."""
-        index, deadline = list(self._addresses).index(machine), time.time() + PATIENCE_S
+        index, deadline = list(self.addresses).index(machine), time.time() + PATIENCE_S
         with (self.state.parent / "up.log").open("a") as log:
             self._supervisors[index] = subprocess.Popen(self._up_commands()[index], stdout=log, stderr=log)
         while not self.nodes_on(machine):
@@ -121,23 +131,23 @@ class Machines(Processes):
             f"addr add {HOSTS}/24 dev hub",
             "link set hub up",
         )
-        for name, address in self._addresses.items():
+        for name, address in self.addresses.items():
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
             self._holders[name] = holder = subprocess.Popen(["unshare", "--net", "cat"], **pipes)
             holder.stdin.write(b"\n")
             holder.stdout.readline()  # The echo shows that the namespace exists.
             cable = f"link add to-{name} type veth peer name eth0 netns {holder.pid}"
             _ip([], cable, f"link set to-{name} master hub up")
-            _ip(self._inside(name), "link set lo up", f"addr add {address}/24 dev eth0", "link set eth0 up")
+            _ip(self.inside(name), "link set lo up", f"addr add {address}/24 dev eth0", "link set eth0 up")
             chain = "add chain ip cuts arriving { type filter hook input priority 0; }"
             self._nft(name, "add table ip cuts", chain)
 
-    def _inside(self, machine: str) -> list[str]:
+    def inside(self, machine: str) -> list[str]:
         return ["nsenter", f"--net=/proc/{self._holders[machine].pid}/ns/net"]
 
     def _nft(self, machine: str, *lines: str) -> None:
         script = "\n".join(lines) + "\n"
-        subprocess.run([*self._inside(machine), "nft", "-f", "-"], input=script, text=True, check=True)
+        subprocess.run([*self.inside(machine), "nft", "-f", "-"], input=script, text=True, check=True)
 
 
 def _ip(inside: list[str], *lines: str) -> None:

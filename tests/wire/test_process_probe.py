@@ -56,3 +56,15 @@ async def test_a_process_probe_with_another_secret_is_not_heard():
         for _ in range(10):
             assert process_states.of("a") is ProcessState.UNKNOWN
             await asyncio.sleep(0.01)
+
+
+async def test_a_machine_is_in_reach_while_it_answers_even_about_a_process_that_sleeps():
+    directory = directory_of(square(), one_machine=True)
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as sleeper,  # noqa: ASYNC220
+        closing(ProcessStates(directory)) as states,
+    ):
+        with process_probe_of(directory) as pids:
+            pids["a"] = sleeper.pid
+            await until(lambda: states.of("a") is ProcessState.UNKNOWN and states.is_in_reach("a"))
+        await until(lambda: states.of("a") is ProcessState.UNKNOWN and not states.is_in_reach("a"))

@@ -31,6 +31,7 @@ _REPORT = struct.Struct("!QdB")
 _DATAGRAM_BYTES = _REPORT.size + PROOF_BYTES
 # A probe on a full machine is slow too, so its word is good for a while, and is not asked for too often.
 _GOOD_FOR_S, _ASK_AGAIN_S = 3.0, 0.4
+_IN_REACH_FOR_S = 1.2
 _MOST_AT_ONCE = 1024
 
 
@@ -79,6 +80,7 @@ class ProcessStates:
         self.directory = directory
         self._socket: socket.socket | None = None
         self._latest: dict[int, tuple[float, ProcessState]] = {}
+        self._answered_at: dict[int, float] = {}
 
     def close(self) -> None:
         if self._socket:
@@ -91,25 +93,31 @@ class ProcessStates:
         if self._socket is None:
             self._socket = socket.socket(process_probe.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         for (device_id, asked_at, seen), _ in _receive(self._socket, self.directory.keyring, b"answers"):
+            self._answered_at[device_id] = max(asked_at, self._answered_at.get(device_id, -math.inf))
             if seen and self._latest.get(device_id, (-math.inf,))[0] < asked_at <= now:
                 self._latest[device_id] = asked_at, ProcessState(seen)
         asked_at, process_state = self._latest.get(addresses.device_id, (-math.inf, ProcessState.UNKNOWN))
         if now - asked_at > _ASK_AGAIN_S or process_state >= ProcessState.STOPPED:
-            question = _REPORT.pack(addresses.device_id, now, ProcessState.UNKNOWN)
-            _send(
-                self._socket,
-                self.directory.keyring,
-                b"asks",
-                question,
-                (process_probe.host, process_probe.port),
-            )
+            self._ask(node, now)
         return process_state if now - asked_at < _GOOD_FOR_S else ProcessState.UNKNOWN
+
+    def is_in_reach(self, node: str) -> bool:
+        """Say whether a node's machine has just answered `of`, whatever it said. Ask it once more."""
+        self._ask(node, now := time.monotonic())
+        asked_at = self._answered_at.get(self.directory.nodes[node].device_id, -math.inf)
+        return 0 <= now - asked_at < _IN_REACH_FOR_S
 
     def has_died(self, node: str, *, after_s: float) -> bool:
         """Say whether a node was found with no process, when asked after that time on the monotonic clock."""
         self.of(node)
         latest = self._latest.get(self.directory.nodes[node].device_id)
         return latest is not None and latest[0] > after_s and latest[1] is ProcessState.GONE
+
+    def _ask(self, node: str, now: float) -> None:
+        addresses = self.directory.nodes[node]
+        if self._socket and (to := addresses.process_probe):
+            question = _REPORT.pack(addresses.device_id, now, ProcessState.UNKNOWN)
+            _send(self._socket, self.directory.keyring, b"asks", question, (to.host, to.port))
 
 
 def state_of_process(pid: int | None) -> ProcessState:

@@ -38,6 +38,8 @@ _FENCES_WHEN_FULL = 4
 _FENCES_FOR_A_SECOND_SYN = 2
 # Its own machine says that it only waits for a core. Or else it spins, so even this dead interval must end.
 _FENCES_WHEN_WORKING = 60
+# Its machine answers datagrams, so the network is full and not cut. TCP tries five times in this time.
+_FENCES_WHEN_CONGESTED = 8
 MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may dial at once.
 _SHORTEST_WAIT_S = 0.001
 
@@ -222,11 +224,17 @@ class Links:
 
     def _dead_interval(self, link: Link) -> int:
         """In fence times."""
-        if link.session and tcp.is_unacknowledged(link.session):
-            return 1  # However busy its process is, its kernel would answer.
         process_state = self._process_states.of(link.neighbour)
-        if process_state is ProcessState.WORKING:
+        # However busy its process is, its kernel would answer.
+        is_unacknowledged = link.session and tcp.is_unacknowledged(link.session)
+        if process_state is ProcessState.WORKING and not is_unacknowledged:
             return _FENCES_WHEN_WORKING
+        is_remote = link.session and link.session.family != socket.AF_UNIX
+        may_run = process_state < ProcessState.STOPPED
+        if is_remote and may_run and self._process_states.is_in_reach(link.neighbour):
+            return _FENCES_WHEN_CONGESTED
+        if is_unacknowledged:
+            return 1
         full = process_state is ProcessState.UNKNOWN and self._load.is_full(time.monotonic())
         # A kernel accepts a connection with no turn of its process, so that takes no longer than a probe.
         if not link.session and link.neighbour in self._unconnected:

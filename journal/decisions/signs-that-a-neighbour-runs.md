@@ -1,0 +1,30 @@
+# What shows that a neighbour is running
+
+A node sends packets only to a neighbour that it has heard lately, and fences one that stays silent. Each of the two rules took a wrong sign.
+
+## Old data is no sign of life
+
+A rack that was paused together with its switches, and woke first, lost its backlog: 51 packets in the simulator. The real datapath read what a switch had sent before the pause, took the switch for heard,
+and sent it everything. The switch then woke, found itself fenced, and ended its sessions unread.
+
+To have a waking switch read before it hangs up would also answer probes, and so draw more packets to it. Instead, the bytes that are unread when a node wakes earn no trust.
+The answer to the next probe counts however late it is read, or a starved node would never send. A node that was idle for 0.45 s cannot tell that from a pause, and may pay one more round trip.
+The simulator's nodes had answered before their first turn after a pause, which no real one does.
+
+## Silence on a full network is no sign of death
+
+Eleven machines lost 53,770 packets as `switch_failure` with no failure. Their logs were not at hand. A neighbour whose data is stuck in the network sleeps, so its machine does not call it working, and it got 0.9 s.
+`benchmarks.congestion examples` has two machines of nodes and 30 s of traffic. One run each:
+
+| cables | fenced | `switch_failure` |
+|---|---|---|
+| the sender capped at 10 or 2 Mbit/s | 0 | 0 |
+| the bridge capped at 4 Mbit/s | 0 | 0 |
+| the same, and 15% lost each way | 0 | 0 |
+| the same, and 25% lost each way | 2 | 7,099 of 150,434 |
+| the same, with the change | 0 | 0 of 150,552 |
+
+A cap alone did not show it, probably because a few sessions share a cable well. The random loss stands in for a thousand sessions.
+
+A neighbour on another machine now gets 7.2 s while its machine has answered a datagram within 1.2 s. Datagrams do not back off as TCP does. A cut or a stopped process is fenced as soon as before.
+The cost: a process on another machine that hangs asleep, or a firewall that drops only TCP, holds packets for 7.2 s and not 0.9 s. Controllers have no such patience, and can still take a node for out of reach.
