@@ -7,7 +7,7 @@ These held: `one_version_each`, `live_means_live`, `reachable_means_live`, `writ
 
 | broken | what was seen |
 |---|---|
-| `edits_reach_what_they_can` | While a machine was cut off, one tenant waited 88 s for "its routes to be installed", until the cut healed. Another waited 73 s for two spines to drain. The leader committed only about every 6 s meanwhile. My guess is a repair that is laid and voided at each step. It was not traced. |
+| `edits_reach_what_they_can` | While a machine was cut off, one tenant waited 88 s for "its routes to be installed", until the cut healed. Another waited 73 s for two spines to drain. The leader committed only about every 6 s meanwhile. My guess is a repair that is laid and voided at each step. That guess was [wrong](../decisions/a-given-up-machine-returns.md). |
 | `several_failures_cost_a_second`, `woken_nodes_carry` | After the given-up machine returned, 900 packets were lost over 6 s. The check allows 0.3 s, as for a pause. Its switches were drained until its supervisor reported, 3.1 s after the healing. |
 | `buffering_ends` | Packets that were sent during the cut arrived up to 103 s late. |
 | `drops_have_true_reasons`, `overestimates_have_a_cause` | `no_path` was up to 25 above what the check allows, just after the return. `switch_failure` rose by thousands then, and was also too high during the cut. |

@@ -556,7 +556,7 @@ def test_a_packet_that_has_waited_at_a_resume_with_no_way_on_is_not_run_late():
 def test_packets_that_a_switch_loses_with_its_routes_are_not_said_to_have_had_no_path():
     scene = with_a_packet_stuck_on_a()
     scene.remove("a", 1)
-    assert scene.counts("tenant") == {"entered": 1, "switch_failure": 1}
+    assert scene.counts("tenant") == {"entered": 1}  # The leader counts them, from the balances.
 
 
 def test_what_a_rack_has_kept_for_a_port_enters_before_a_packet_that_comes_in_the_turn_of_its_commit():

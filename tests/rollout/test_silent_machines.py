@@ -2,10 +2,14 @@
 
 import pytest
 
-from tasuki.rollout import intent
+from tasuki.rollout import AdminState, SituationJob, intent, packet_counts, rehearsal
+from tasuki.rollout.accounts import inside
+from tasuki.rollout.hardware import outages
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines, nodes_of
-from tests.rollout.test_partitions import cut_off, heal, is_live
+from tests.rollout.test_partitions import cut_off, heal, idle, is_live
+from tests.rollout.test_slow_workers import SlowJobs
+from tests.simulator.world import World
 
 SWITCHES = ("z-spine", "z-leaf1", "z-leaf2")
 
@@ -98,3 +102,84 @@ def test_a_first_version_serves_the_ports_in_reach():
     assert cluster.submit("a", "x", racks=(0, 1, 3)) is None
     cluster.until(lambda: cluster.deployment("a").reachable_version == 1, within_s=5)
     assert (cluster.deployment("a").live_version, cluster.deployment("a").unreachable_ports) == (None, (3,))
+
+
+def with_a_machine_said_off(racks: tuple[int, ...], segments: str = "x", domains: str = "z") -> Scenario:
+    fabric = machines("vwxyz")
+    cluster = Scenario(fabric.on_machines({n: "z" if n[0] in domains else n[0] for n in fabric.neighbours}))
+    cluster.deploy("a", segments, racks=racks)
+    cut_off(cluster, set(outages.nodes_on(cluster.situation, "z")))
+    cluster.wait(10)
+    cluster.change(outages.say_off, "z", "operator")
+    return cluster
+
+
+def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_are_back():
+    cluster = with_a_machine_said_off(racks=(0, 4))
+    skip(cluster, 55)
+    cluster.wait(4)
+    cluster.wiring.cut.clear()
+    first = len(cluster.promises.packets)
+    cluster.wait(2)
+    heal(cluster)
+    cluster.wait(3)
+    idle(cluster, 3)
+    assert not [each for each in cluster.promises.packets[first:] if not each.delivered]
+    assert not outages.is_said_off(cluster.leader.state, "z")
+
+
+def test_packets_that_a_fenced_switch_had_buffered_count_once():
+    cluster = with_a_machine_said_off(racks=(4, 0), domains="yz")
+    skip(cluster, 55)
+    heal(cluster)
+    cluster.change(intent.end_maintenance, outages.maintenance_of("z"), "operator")
+    cluster.settle()
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert counts["switch_failure"]
+    assert inside(counts) == 0
+
+
+def is_the_rehearsal_of_a_drain(job: object) -> bool:
+    return isinstance(job, SituationJob) and job.work.func is rehearsal.rehearse_drain
+
+
+def test_a_drain_whose_rehearsal_keeps_requests_waiting_ends_although_they_keep_coming():
+    cluster = Scenario(machines("wxyz"))
+    cluster.deploy("a", "x", racks=(0, 1))
+    cluster.change(intent.pause, "a", "operator", paused=True)
+    cluster.submit("a", "y", racks=(0, 1))
+    slow = SlowJobs(cluster, is_the_rehearsal_of_a_drain)
+    cluster.change(intent.request_maintenance, "m", ("z-leaf1",), "operator", allow_drops=False)
+    for _ in range(6):
+        cluster.until(lambda: slow.held or cluster.situation.admin_state("z-leaf1") is AdminState.DRAINED)
+        rehearsals, slow.held = slow.held, []
+        World.change(cluster, lambda situation: situation.state)
+        cluster.wait(7)
+        for each in rehearsals:
+            slow._carry_out(each)
+    assert cluster.situation.admin_state("z-leaf1") is AdminState.DRAINED
+
+
+def test_the_switches_of_a_machine_that_is_off_are_drained_with_one_rehearsal():
+    """The planner waits for each, and every tenant's edit with it."""
+    cluster = Scenario(machines("wxyz"))
+    cluster.deploy("a", "x", racks=(0, 3))
+    cut_off(cluster, nodes_of(cluster, "z"))
+    cluster.wait(12)
+    jobs = []
+    SlowJobs(cluster, jobs.append)
+    say_that_it_is_off(cluster)
+    cluster.until(lambda: cluster.situation.switches_in(AdminState.DRAINED) == sorted(SWITCHES))
+    assert sum(map(is_the_rehearsal_of_a_drain, jobs)) == 1
+
+
+def test_a_rack_that_was_given_up_sends_on_only_what_it_has_buffered_lately():
+    cluster = with_a_machine_said_off(racks=(0, 4))
+    cluster.wait(2)
+    long_ago = [each for each in cluster.promises.packets if each.endpoint == "z-rack"][-5:]
+    skip(cluster, 55)
+    idle(cluster, 10)
+    heal(cluster)
+    cluster.settle()
+    assert not any(each.delivered for each in long_ago)
+    assert inside(packet_counts(cluster.leader.state)["a"]) == 0

@@ -79,6 +79,7 @@ class SilentWorld(WritingWorld):
         machine, has_power = {name for name in domains if domains[name] == lost}, self.rng.random() < 0.6
         self.note(f"! {'cut off' if has_power else 'power off'} {' '.join(sorted(machine))}")
         self.note_failure()
+        self._lost_s = self.now_s
         self.out_of_reach |= machine
         self.wiring.cut |= {frozenset((a, b)) for a in machine for b in set(fabric.neighbours[a]) - machine}
         for name in () if has_power else sorted(machine):
@@ -108,11 +109,12 @@ class SilentWorld(WritingWorld):
         self.note(f"! the operator gives up {' '.join(switches)}")
         for name in sorted(self.wiring.processes.keys() & set(switches)):
             self.give_up(name)
-        self.promises.given_up_racks = machine & self.fabric.endpoints.keys()
         self.change(intent.request_maintenance, "m", switches, "operator", allow_drops=True)
         self._pass(2, self.send_packets)
         for _ in range(round(self.policy.give_up_a_holder_after_s)):
             self.now_s += 1 - self.tick_s
+            if self.now_s >= self._lost_s + self.policy.give_up_a_holder_after_s:
+                self.promises.given_up_racks = machine & self.fabric.endpoints.keys()
             self.tick(self.send_packets)
 
     def _bring_back(self, machine: set[str]) -> None:

@@ -29,6 +29,7 @@ from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
 from tasuki.place.network import View
 from tasuki.rollout import custody
+from tasuki.rollout.giving_up import in_service_on_return
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Backlog, Situation, Sweep
@@ -434,9 +435,10 @@ def _has_a_path_unheard(situation: Situation, generation: Generation, group: _Gr
 
 def _silent_switches(situation: Situation) -> frozenset[str]:
     """Return the switches that are silent, and would carry traffic if they woke."""
-    leaving = situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED))
-    silent = situation.observed.down.keys() & situation.fabric.switches.keys()
-    return frozenset(silent - leaving - situation.observed.dead)
+    silent = (situation.observed.down.keys() & situation.fabric.switches.keys()) - situation.observed.dead
+    if leaving := silent & situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED)):
+        silent -= leaving - in_service_on_return(situation)
+    return frozenset(silent)
 
 
 class _Outlook:

@@ -13,7 +13,28 @@ from collections.abc import Iterable
 from dataclasses import replace
 
 from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Maintenance
+from tasuki.rollout.state import Maintenance, State
+
+
+def maintenance_of(machine: str) -> str:
+    """Name the request that says that a whole machine is off. It ends by itself if the machine returns."""
+    return f"machine {machine} is off"
+
+
+def in_service_on_return(situation: Situation) -> set[str]:
+    """Return the switches that only the word that their machine is off keeps out of service."""
+    running_on, requests = situation.fabric.machines, situation.state.maintenance.items()
+    for_other_work = (
+        switch
+        for name, request in requests
+        for switch in request.switches
+        if name != maintenance_of(running_on.get(switch, ""))
+    )
+    return set(situation.state.may_drop()).difference(for_other_work)
+
+
+def said_off(state: State) -> set[str]:
+    return {switch for request in state.maintenance.values() for switch in request.said_off}
 
 
 def with_the_word(situation: Situation, request: Maintenance) -> Maintenance:

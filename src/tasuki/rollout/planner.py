@@ -25,7 +25,7 @@ from tasuki.rollout import (
     switches,
     upkeep,
 )
-from tasuki.rollout.hardware import changes, machines, moves, restarts
+from tasuki.rollout.hardware import changes, machines, moves, outages, restarts
 from tasuki.rollout.indexed import differences, mapped
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
@@ -46,6 +46,7 @@ def step(given: Situation) -> Procedure[State]:
     situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
     _take_in_reports(situation, before=given.state)
+    outages.end_for_those_back(situation)
     giving_up.advance(situation)
     links.advance(situation)
     switches.take_back_loaded(situation)

@@ -44,9 +44,10 @@ class StepTiming:
         self._step_may_take_s *= 2
         self.is_planners_turn = False
 
-    def note_finished_step(self) -> None:
-        """Come back gradually, since a short step may lie between two slow ones."""
-        self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
+    def note_finished_step(self, situation: Situation) -> None:
+        """Shorten the allowance only after a step that put no slow work off, or that work would never end."""
+        if situation.memory.could_wait_s == situation.now_s and not situation.memory.are_claims_put_off:
+            self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
 
     def note_commits(self, situation: Situation, count: int) -> None:
         """Give requests that queued behind a step as long as it took, so that they share the next wave."""

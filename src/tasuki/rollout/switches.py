@@ -15,6 +15,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
 from tasuki.rollout.budget import generations_to_reprogram
+from tasuki.rollout.giving_up import said_off
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.indexed import inverted
 from tasuki.rollout.jobs import Procedure, in_worker
@@ -295,6 +296,10 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     if to_drain and lent_releases(situation):
         # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
         return situation
+    # To seek the harmless ones among switches that are off takes dozens of rehearsals, and saves no packet.
+    off = [each for each in sorted(said_off(state).intersection(to_drain)) if not _crossing(state, [each])]
+    situation = yield from _claim_or_halve(situation, off, allow_drops=True)
+    to_drain = [switch for switch in to_drain if switch not in off]
     situation = yield from _claim_harmless(situation, to_drain, claims)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]

@@ -74,7 +74,7 @@ def hear(given: Situation, name: str, report: Report) -> State:
         situation.record("upgrade_requested", f"Machine {name} is to go {versions}.", author=OPERATOR)
     if known.secrets and report.secrets and report.secrets[0] != known.secrets[0]:
         situation.record("rotated", f"Machine {name} shows the secrets {report.secrets[0]}.", author=OPERATOR)
-    outages.end(situation, name, "is back, and its switches return to service")
+    outages.end(situation, name)
     for gone in sorted(state.machines.keys() & set(report.removed)):
         del state.machines[gone]
         outages.end(situation, gone, "is no longer waited for")

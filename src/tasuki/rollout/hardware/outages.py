@@ -1,7 +1,7 @@
 """The operator's word that a whole machine is off.
 
 It is a maintenance of the machine's switches that allows drops, so `giving_up.py` says what follows from it.
-It ends by itself when the machine's supervisor reports again.
+It ends by itself as soon as the machine's supervisor, or any of its nodes, reports again.
 """
 
 from collections.abc import Collection
@@ -9,12 +9,9 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError
 from tasuki.rollout import giving_up, intent
+from tasuki.rollout.giving_up import maintenance_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import State
-
-
-def maintenance_of(machine: str) -> str:
-    return f"machine {machine} is off"
 
 
 def nodes_on(situation: Situation, machine: str) -> list[str]:
@@ -51,7 +48,14 @@ def is_off(situation: Situation, machine: str) -> bool:
     return seconds_until_off(situation, machine) == 0
 
 
-def end(situation: Situation, machine: str, why: str) -> None:
+def end_for_those_back(situation: Situation) -> None:
+    """End the word for each machine of which a node answers, before routes are laid without its switches."""
+    for machine in sorted(set(situation.fabric.machines.values())) if situation.state.may_drop() else ():
+        if is_said_off(situation.state, machine) and any(map(situation.up, nodes_on(situation, machine))):
+            end(situation, machine)
+
+
+def end(situation: Situation, machine: str, why: str = "is back, and its switches return to service") -> None:
     """Put a machine's switches back in service, if it was said to be off."""
     if is_said_off(situation.state, machine):
         intent.set_maintenance(situation, maintenance_of(machine), None)

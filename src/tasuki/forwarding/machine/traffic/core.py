@@ -77,11 +77,13 @@ class Traffic:
         if isinstance(vertex.entry.action, Ingress):
             self.ports.forget(vertex)
         self.rules.forget(vertex)
-        # Only a switch that was out of reach loses routes that still have packets. Those may have had a path.
-        reason = "no_path" if self.node in self.links.endpoints else "switch_failure"
+        # A switch loses routes with packets in them only if those routes were closed without it. The leader
+        # has then counted the packets already, as the `switch_failure` that is left of the balances.
         for end in self.buffer.places_of(vertex):
             while end in self.buffer:
-                self.books.count_out(vertex.tag, reason, self.buffer.take(end).packets)
+                packets = self.buffer.take(end).packets
+                if self.node in self.links.endpoints:
+                    self.books.count_out(vertex.tag, "no_path", packets)
         self.holds.note(vertex, -sum(len(batch.records) for batch in vertex.held))
         del self.vertices[vertex.tag]
 
