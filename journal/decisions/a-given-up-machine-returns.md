@@ -27,9 +27,25 @@ A switch loses routes with packets in them only if the routes closed without it,
 ## Packets 103 s late
 
 No sweep reaches a rack behind a cut. An age limit in every buffer would break the promise that packets outlast any time with no leader. To fence the rack like its switches would lose what it took in after the healing.
-So the leader orders one more kind of sweep, only for such a rack, which drops what is over 10 s old.
+One more kind of sweep was built, only for such a rack, which dropped what was over 10 s old. It is in the commit "Keep edits going beside a given-up machine, and mend its return".
+It worked in the simulator, and dropped nothing in the real run below, so it was taken out. My guess is that the rack heard of new routes first, and its packets entered them afresh. **This is not mended.**
 
 ## Counts that were 6 s behind and did not say so
 
 Nothing was changed for this. The 13 packets were sent 1.3 to 3.1 s before their machine was killed. Those just before them took up to 3.9 s to arrive, on cores that three clusters shared.
 So they were most likely still on their way, and died with the machine, 3.9 s before the last of those readings. The check takes a flight to last 1 s at most. The record cannot prove where they were.
+
+## The same seed, with these changes
+
+One run, on three cores that a test suite shared. **It does not pass:** eleven verdicts broke.
+
+| | at 8f231ce2 | with the changes |
+|---|---|---|
+| `edits_reach_what_they_can`, `counts_keep_up` | held | held |
+| tenants whose `no_path` was too high | 5, by 5 to 33 | 1, by 15 |
+| lost after the return | 395 in 3.7 s | 339 in 3.5 s |
+| longest wait after the return | 7.2 s | 15.1 s |
+| latest packet | 105 s | 104 s |
+
+`overestimates_have_a_cause` and `counts_are_shown` broke in both. Five broke only in the second: `flows_keep_order`, `writes_end`, and three about packets that were sent up to 5 s before the kill
+(`changes_lose_nothing`, `errands_lose_nothing`, `primaries_hear_everything`). Starved cores would explain those five, which was not shown.

@@ -171,15 +171,3 @@ def test_the_switches_of_a_machine_that_is_off_are_drained_with_one_rehearsal():
     say_that_it_is_off(cluster)
     cluster.until(lambda: cluster.situation.switches_in(AdminState.DRAINED) == sorted(SWITCHES))
     assert sum(map(is_the_rehearsal_of_a_drain, jobs)) == 1
-
-
-def test_a_rack_that_was_given_up_sends_on_only_what_it_has_buffered_lately():
-    cluster = with_a_machine_said_off(racks=(0, 4))
-    cluster.wait(2)
-    long_ago = [each for each in cluster.promises.packets if each.endpoint == "z-rack"][-5:]
-    skip(cluster, 55)
-    idle(cluster, 10)
-    heal(cluster)
-    cluster.settle()
-    assert not any(each.delivered for each in long_ago)
-    assert inside(packet_counts(cluster.leader.state)["a"]) == 0

@@ -13,9 +13,6 @@ from tasuki.forwarding.terms import Holding, ReplicaSet
 TICK_S = 0.05
 """A node sends its registers' changes at least this often."""
 
-SWEEP_STALE = 0
-"""The number of a sweep that goes by the packets' ages, for a rack that has missed all others."""
-
 SHED_EXCESS = "shed_excess"
 """Those of the packets counted as `over_demand` that never entered."""
 DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
@@ -155,7 +152,7 @@ class NodeConfig:
     `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
     has `senders`. `invited` has, by generation, the endpoints that get it from their switches instead.
     Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found,
-    and a negative one only finds them. `SWEEP_STALE` drops those that have waited for 10 s.
+    and a negative one only finds them.
     The cells of `kept_registers`, and the votes on them, stay even if no route names them.
     """
 

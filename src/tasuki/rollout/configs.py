@@ -7,7 +7,6 @@ from dataclasses import replace
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.forwarding.entries import Hop, ordered_groups
-from tasuki.forwarding.node import SWEEP_STALE
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.buffering import has_register_ahead
 from tasuki.rollout.custody import keepers_of
@@ -47,7 +46,7 @@ class NodeConfigs:
                 forget=state.tallies[name].deleted if name in state.tallies else (),
                 senders=senders if is_endpoint else (),
                 invited={n: each.invited for n, each in inviting.items() if each.deployment in commits},
-                sweeps={**_missed_sweeps(state, name), **node.sweeps} if is_endpoint else node.sweeps,
+                sweeps=node.sweeps,
                 probes=node.probes,
                 kept_registers=frozenset(kept.get(name, ())),
                 ports=_served_ports(state, name, starting + deployments) if is_endpoint else {},
@@ -99,12 +98,6 @@ def _inviting(generation: Generation) -> Generation | None:
 @mapped
 def _commits(generations: list[Generation]) -> tuple[int, ...]:
     return tuple(each.number for each in generations if each.stage is not Stage.PENDING)
-
-
-def _missed_sweeps(state: State, rack: str) -> dict[str, int]:
-    """Have a rack that was given up drop what it buffered long ago, instead of sending it minutes late."""
-    missed = (each for each in state.generations.unusual if each.fenced and rack in each.unheard)
-    return {generation.deployment: SWEEP_STALE for generation in missed}
 
 
 def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:

@@ -360,7 +360,6 @@ class NodeMachine:
             self._rebinding.recall(generation)
         self._custody.retry()
         self._probes.ping()
-        self._traffic.buffer.age()
         if self._traffic.ports.strays.are_ageing:
             former_users = self.former_users()
             self._traffic.ports.age_strays()
@@ -475,8 +474,7 @@ class NodeMachine:
 
     @property
     def needs_retry(self) -> bool:
-        are_packets_ageing = self._traffic.ports.strays.are_ageing or self._traffic.buffer.has_packets
-        return self._needs_retry or are_packets_ageing or self._custody.needs_retry
+        return self._needs_retry or self._traffic.ports.strays.are_ageing or self._custody.needs_retry
 
     @property
     def needs_tick(self) -> bool:

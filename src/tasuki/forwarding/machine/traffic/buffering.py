@@ -1,8 +1,7 @@
 """Packets whose next-hop group has no live hop, until one returns or a later generation resumes them.
 
-A node cannot tell whether a packet has a path, so it gives one up only for lack of room, or when a leader
-orders a sweep. With no leader, packets wait for one. No sweep reaches a rack while it is given up, so the
-first order on its return drops all that has grown stale meanwhile. Ages are counted in the node's retries.
+No clock runs here. A node cannot tell whether a packet has a path, so it gives one up only for lack of room,
+or when a leader orders a sweep. With no leader, packets wait for one.
 """
 
 import heapq
@@ -12,13 +11,11 @@ from typing import NamedTuple
 
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.node import SWEEP_STALE
 
 MOST_BUFFERED_BYTES = 128 << 20
 TURN_BYTES = 2 << 20
 """How much is moved at once. A node that ran a long hold in one go would fall silent, and be fenced."""
 _TAKEN_FOR_EACH_FREE_BYTE = 4
-_STALE_AFTER_RETRIES = 50
 
 
 def has_room(size_bytes: int, deployment: str, taken_bytes: Counter[str], most_bytes: int) -> bool:
@@ -54,20 +51,11 @@ class PacketBuffer:
         self.news = False
         self._lots: dict[NoRoute, deque[_Lot]] = {}
         self._newest_lot = 0
-        self._newest_lot_by_retry = deque([0], maxlen=_STALE_AFTER_RETRIES)
         self._sweeps: dict[str, _Sweep] = {}
         self._bytes: Counter[str] = Counter()
 
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
-
-    @property
-    def has_packets(self) -> bool:
-        return bool(self._lots)
-
-    def age(self) -> None:
-        """Lets one retry pass."""
-        self._newest_lot_by_retry.append(self._newest_lot)
 
     def places(self) -> list[NoRoute]:
         return list(self._lots)
@@ -129,17 +117,14 @@ class PacketBuffer:
         number only finds them.
         """
         last = self._sweeps.get(deployment, _Sweep())
-        if number == SWEEP_STALE:
-            yield from self._take_up_to(deployment, self._newest_lot_by_retry[0])
-        elif abs(number) > last.number:
-            self._sweeps[deployment] = _Sweep(abs(number), self._newest_lot)
-            if number > 0:
-                yield from self._take_up_to(deployment, last.newest_lot)
-
-    def _take_up_to(self, deployment: str, newest_lot: int) -> Iterator[tuple[NoRoute, Batch]]:
+        if abs(number) <= last.number:
+            return
+        self._sweeps[deployment] = _Sweep(abs(number), self._newest_lot)
+        if number < 0:
+            return
         for end, lots in list(self._lots.items()):
             is_swept = end.vertex.generation.routes.deployment == deployment
-            while is_swept and lots and lots[0].number <= newest_lot:
+            while is_swept and lots and lots[0].number <= last.newest_lot:
                 yield end, self.take(end)
 
     def forget(self, deployment: str) -> None:
