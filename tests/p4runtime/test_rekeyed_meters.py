@@ -188,3 +188,22 @@ def address_of(entry: dict) -> int:
 
 def is_written(entry: dict) -> bool:
     return entry["table"] == "ingress.hosts" and "match" in entry and address_of(entry) not in (0x102, 0x201)
+
+
+def test_a_trace_finds_a_rows_buckets_under_other_keys(new_switch):
+    Traffic(switch := new_switch(**file([HIGH, LOW], row(0x102)))).send(*[0x102] * PASSED_PACKETS)
+    client, edited = switch.rig.client, document(switch.vni, **file([LOW, HIGH], row(0x102)))
+    packet = api.TraceRequest(port=1, frame=externs.frame(0x102).hex())
+    of_the_file = client.trace_document(switch.name, edited, packet)
+    assert externs.findings_in(bytes.fromhex(of_the_file.frame)).row_colour == RED
+    switch.deploy(**file([LOW, HIGH], row(0x102)))
+    assert client.trace(switch.name, packet).changed_fields == of_the_file.changed_fields
+
+
+def test_a_trace_of_a_file_finds_the_buckets_of_a_short_mask_under_a_narrower_key(new_switch):
+    switch = new_switch(**file([HIGH, WIDE]))
+    write(switch, insert=[row(0x102, SHORT)])
+    Traffic(switch).send(*[0x102] * PASSED_PACKETS)
+    packet = api.TraceRequest(port=1, frame=externs.frame(0x102).hex())
+    traced = switch.rig.client.trace_document(switch.name, document(switch.vni, **file([HIGH, LOW])), packet)
+    assert externs.findings_in(bytes.fromhex(traced.frame)).row_colour == RED

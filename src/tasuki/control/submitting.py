@@ -155,17 +155,20 @@ class _Edit:
         """Merge an edit that changes keys, under `key_changes` by which each row keeps its state.
 
         If they have to be corrected, writes wait until the rows have been merged under the corrected ones.
+        A dry run holds no write up, so it corrects them only once.
         """
-        leader, name = self.leader, self.known.name
+        leader, name, may_correct = self.leader, self.known.name, True
         with contextlib.ExitStack() as holding:
             while merging := await self._merged(document, file, undone, is_plain=is_plain):
                 merged, body = merging[0], None
-                if not (self.dry or merged.misfits) and (tables := tables_to_check(merged)):
+                if may_correct and not merged.misfits and (tables := tables_to_check(merged)):
                     correct = partial(correct_key_changes, name, document.body, tables)
                     body = await leader.workers.run(correct, self._tenant)
                 if body is None:
                     return replace(document, ended_rows=tuple(ended_rows(merged))), merging
-                if not (is_plain or self._mode is Mode.REPLACE):  # For those, writes wait already.
+                if self.dry:
+                    may_correct = False
+                elif not (is_plain or self._mode is Mode.REPLACE):  # For those, writes wait already.
                     await leader.entries.hold_writes(self.known)
                     holding.callback(leader.entries.release_writes, self.known)
                     leader.entries.end_admission(self.known)

@@ -97,7 +97,7 @@ def _trace(
     if port not in version.ports:
         ports = ", ".join(map(str, sorted(version.ports)))
         raise InputError(f"Version {number} of {request.name} has no port {port}, only {ports}.")
-    narrator, state = Narrator(request.program, request.entries, without=()), p4.State()
+    narrator, state = Narrator(request, without=()), p4.State()
     for name, copy in _registers_for(version, live).items():
         present = live.registers.get(name) if live else None
         cells = state.registers[name] = PagedCells(

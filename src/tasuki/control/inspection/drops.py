@@ -94,7 +94,7 @@ def _explain(snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]) -> tu
     narrator = None
     if snapshot.document is not None:
         request = read_request(snapshot.name, snapshot.document)
-        narrator = Narrator(request.program, request.entries, without=sessions_left_out(snapshot.split))
+        narrator = Narrator(request, without=sessions_left_out(snapshot.split))
     samples = []
     for packet, count in dropped:
         sample = api.DropSample(

@@ -9,12 +9,15 @@ from ipaddress import IPv4Address
 
 from tasuki import api, p4
 from tasuki.control.inspection.sources import SourceNames
+from tasuki.control.request import Request
+from tasuki.p4.rekeying import with_key_changes
 
 
 class Narrator:
-    def __init__(self, document: bytes, entries: bytes | None, *, without: Container[str]) -> None:
-        self._map = p4.map_source(document)
-        self.program = p4.load_program(self._map.marked_program, entries, without=without)
+    def __init__(self, request: Request, *, without: Container[str]) -> None:
+        self._map = p4.map_source(request.program)
+        marked = p4.load_program(self._map.marked_program, request.entries, without=without)
+        self.program = with_key_changes(marked, request.key_changes)
         self.names = SourceNames(self.program)
         self._nodes = {node.name: node for node in self.program.nodes()}
 

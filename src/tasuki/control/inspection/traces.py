@@ -223,7 +223,7 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
     if snapshot.document is None:
         return _Walker(snapshot).route(port, frame)
     request = read_request(snapshot.name, snapshot.document)
-    narrator = Narrator(request.program, request.entries, without=sessions_left_out(snapshot.split))
+    narrator = Narrator(request, without=sessions_left_out(snapshot.split))
     walker = _Walker(replace(snapshot, split=narrator.names.renamed(snapshot.split)))
     route = walker.route(port, frame)
     switches = walker.switches_by_pass(route)
