@@ -22,12 +22,12 @@ from tasuki.control.p4runtime.gathering import Fetched, Gatherer
 from tasuki.control.p4runtime.kinds import Plan
 from tasuki.control.p4runtime.outbox import Outbox
 from tasuki.control.p4runtime.switch import Controllers
-from tasuki.entries import TimedRow
+from tasuki.entries import Contents, Kind, Schema, Space, View, items
 from tasuki.errors import NotFoundError
 from tasuki.forwarding.controller_queue import Batch, Message
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.digests import Digest
-from tasuki.p4runtime.idle import WatchedRow
+from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
 from tasuki.writes import Repeatable, Write
@@ -311,17 +311,29 @@ async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatc
     assert taken == ["begun", "done"]
 
 
-async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
-    steps, table = [], SimpleNamespace(signature=SimpleNamespace(keys=range(256)))
-    watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, value: WatchedRow(key, value, 0, 1.0))
+async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, offer=None) -> None:
+    """Sweep a table whose rows have time-outs of a nanosecond."""
+    keys = tuple(p4.KeySignature(f"key{number}", "exact", 8) for number in range(key_count))
+    signature = p4.TableSignature("timed", keys, {}, 100, False, False, False, False, has_idle_timeouts=True)
+    value = items.value_of(0, items.encode_body(items.Body((), (), metadata, idle_timeout_ns=1)))
+    rows = {items.row_key([p4.Masked(key, 0xFF)] * key_count, 0): value for key in range(100)}
+    view = View(Schema({"timed": signature}), Contents({Space(Kind.ROW, "timed"): rows}))
+    switch = SimpleNamespace(look=lambda pick: asyncio.sleep(0, pick(view)), translator=Mock())
+    table, watch = SimpleNamespace(name="timed", signature=signature), IdleWatch(signature)
+    for _ in range(sweeps):
+        while await notifying._sweep(switch, None, table, watch, offer):
+            pass
+        await asyncio.sleep(notifying._LOOK_AGAIN_S)
 
+
+async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
     async def count_hits(_switch, _table, cells):
         steps.append(len(cells))
         return {}
 
-    switch = SimpleNamespace(look=lambda _: asyncio.sleep(0, (dict.fromkeys(range(100)), 0)))
+    steps = []
     monkeypatch.setattr(notifying, "_count_hits", count_hits)
-    await notifying._sweep(switch, None, table, watch, None)
+    await sweep_a_hundred_rows(key_count=256, metadata=b"", sweeps=1)
     assert sum(steps) == 100 and max(steps) * 256 <= 4000
 
 
@@ -330,16 +342,10 @@ async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(mo
         entries = [p4r.TableEntry(metadata=row.written.value) for row in idle]
         return p4r.StreamMessageResponse(idle_timeout_notification={"table_entry": entries})
 
-    rows = {bytes([key]): TimedRow(bytes(60_000), 0) for key in range(100)}
-    watch = SimpleNamespace(keep_only=lambda _: None, row=lambda key, row: WatchedRow(key, row, 0, 0.0, 0))
-    switch = SimpleNamespace(look=lambda pick: asyncio.sleep(0, pick(None)), translator=Mock())
-    monkeypatch.setattr(notifying, "_timed_rows", lambda *_: (rows, 0))
     monkeypatch.setattr(notifying, "_count_hits", lambda *_: asyncio.sleep(0, {}))
     monkeypatch.setattr(notifying, "_notification", notification)
     deaf = Outbox(lambda: None)
-    await notifying._sweep(
-        switch, None, SimpleNamespace(signature=SimpleNamespace(keys=[0])), watch, deaf.offer
-    )
+    await sweep_a_hundred_rows(key_count=1, metadata=bytes(60_000), sweeps=2, offer=deaf.offer)
     assert 0 < sum(entry.response.ByteSize() for entry in deaf._entries) < 2 << 20
 
 
