@@ -19,9 +19,6 @@ Loads = dict[Link, float]
 BYPASS_SLACK_HOPS = 4
 """How much longer than the distance a bypass may be, if that keeps it off new switches."""
 
-_VISITS_WHEN_MISLED = 32
-"""A search that has looked beyond so many switches is not going straight to its goal."""
-
 _PLENTY_OF_ENTRIES = 48
 """For each port and each segment."""
 
@@ -191,7 +188,7 @@ class Pathfinder:
             near = near or self._search(query, self.footprint, FAR)
             if near is None or len(near) - 1 > fewest + slack_hops:
                 shorter = query._replace(most_hops=len(near) - 2) if near else query
-                near = self._search_everywhere(shorter, most_visits) or near
+                near = self._search(shorter, None, most_visits) or near
             if near:
                 self.remember(near)
         return near
@@ -246,24 +243,7 @@ class Pathfinder:
                 return path
         return None
 
-    def _search_everywhere(self, query: "_Query", most_visits: int) -> Path | None:
-        """Searches all switches. Distances that allow for the obstacles are worked out only if needed.
-
-        The usual ones lead through the obstacles, and can make a search try every switch of a plane.
-        """
-        if most_visits < FAR or not query.obstacles.nodes:
-            return self._search(query, None, most_visits)
-        return self._search(query, None, _VISITS_WHEN_MISLED) or self._search(
-            query, None, FAR, query.obstacles.nodes - {query.start}
-        )
-
-    def _search(
-        self,
-        query: "_Query",
-        within: set[str] | None,
-        most_visits: int,
-        avoiding: frozenset[str] = frozenset(),
-    ) -> Path | None:
+    def _search(self, query: "_Query", within: set[str] | None, most_visits: int) -> Path | None:
         """Searches greedily towards the goal (weighted A*), among the switches `within` or else all.
 
         A spine has hundreds of neighbours, and few lead towards the goal. So a switch's other neighbours
@@ -276,8 +256,7 @@ class Pathfinder:
             last_steps.add(start)
         if not any(allows((node, goal)) for node in last_steps):
             return None
-        index = view.network.index
-        distances = view.distances(goal, avoiding) if avoiding else view.distances(goal)
+        index, distances = view.network.index, view.distances(goal)
         heap: list[tuple[float, float, Path, Collection[str]]] = [(0.0, 0.0, (start,), ())]
         closed = {goal, *obstacles.nodes} - {start}
         while heap and most_visits:
