@@ -195,7 +195,7 @@ class Admission:
         self._cut_short: dict[str, CutShort] = {}
         self.candidates = Candidates(now)
         self.compiling = 0
-        self.placing = 0
+        self._lanes: set[int] = set()
 
     @property
     def admitting(self) -> int:
@@ -705,12 +705,14 @@ class Admission:
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         # A drain moves most deployments at once, and an edit must not wait in line behind them all.
         placers = max(1, self._now().policy.placers - (1 if placing.move else 0))
-        yield from until(lambda: self.placing < placers or self._races.favoured is search)
+        yield from until(lambda: len(self._lanes) < placers or self._races.favoured is search)
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:
             outlook, rivals = self._supposed(placing), []
         arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
-        self.placing += 1
+        number = min(set(range(len(self._lanes) + 1)) - self._lanes)
+        lane = (number, self._now().policy.placers + 1) if self._lanes else (0, 1)
+        self._lanes.add(number)
         try:
             placement = yield from in_worker(
                 outlook,
@@ -719,10 +721,11 @@ class Admission:
                     *arguments,
                     placing.tenant,
                     is_filling_up=self._arrivals.would_fill_the_fabric(),
+                    lane=lane,
                 ),
             )
         finally:
-            self.placing -= 1
+            self._lanes.remove(number)
         return placement, rivals
 
 
@@ -751,6 +754,7 @@ def find_placement(
     situation: Situation,
     *,
     is_filling_up: bool = False,
+    lane: tuple[int, int] = (0, 1),
 ) -> Placement | Refusal:
     """Place an edit or a move, and give up one precaution after another if it does not fit."""
     if move is None and (reasons := reserve_faults(situation, deployment, chain)):
@@ -758,8 +762,7 @@ def find_placement(
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
     if job.serving and crowding.is_crowded(situation):
         job = replace(job, occupancy=replace(job.occupancy, twins=crowding.twins(situation)))
-    if is_filling_up:
-        job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
+    job = replace(job, occupancy=replace(job.occupancy, is_filling_up=is_filling_up, lane=lane))
     placement = job.run(network)
     earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
     if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():
