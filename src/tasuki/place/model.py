@@ -309,7 +309,6 @@ class Occupancy:
     Three more only steer new copies. Others' packets cross those that are `carrying`, and their bypasses
     those in `backups`. One that is `busy` could not begin to load until another reprogramming has ended.
     `hops_per_s` says how much longer the new routes may be, for each second that their rollout is spared.
-    Placements that are made side by side each have a `lane`, as its number and how many there are.
     """
 
     stages: Mapping[str, tuple[StageUse, ...]] = field(default_factory=dict)
@@ -327,7 +326,6 @@ class Occupancy:
     is_filling_up: bool = False
     """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0
-    lane: tuple[int, int] = (0, 1)
 
     def plus(self, other: "Occupancy") -> "Occupancy":
         """Adds up two occupancies."""

@@ -195,7 +195,7 @@ class Admission:
         self._cut_short: dict[str, CutShort] = {}
         self.candidates = Candidates(now)
         self.compiling = 0
-        self._lanes: set[int] = set()
+        self.placing = 0
 
     @property
     def admitting(self) -> int:
@@ -705,14 +705,12 @@ class Admission:
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         # A drain moves most deployments at once, and an edit must not wait in line behind them all.
         placers = max(1, self._now().policy.placers - (1 if placing.move else 0))
-        yield from until(lambda: len(self._lanes) < placers or self._races.favoured is search)
+        yield from until(lambda: self.placing < placers or self._races.favoured is search)
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:
             outlook, rivals = self._supposed(placing), []
         arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
-        number = min(set(range(len(self._lanes) + 1)) - self._lanes)
-        lane = (number, self._now().policy.placers + 1) if self._lanes else (0, 1)
-        self._lanes.add(number)
+        self.placing += 1
         try:
             placement = yield from in_worker(
                 outlook,
@@ -721,11 +719,10 @@ class Admission:
                     *arguments,
                     placing.tenant,
                     is_filling_up=self._arrivals.would_fill_the_fabric(),
-                    lane=lane,
                 ),
             )
         finally:
-            self._lanes.remove(number)
+            self.placing -= 1
         return placement, rivals
 
 
@@ -754,7 +751,6 @@ def find_placement(
     situation: Situation,
     *,
     is_filling_up: bool = False,
-    lane: tuple[int, int] = (0, 1),
 ) -> Placement | Refusal:
     """Place an edit or a move, and give up one precaution after another if it does not fit."""
     if move is None and (reasons := reserve_faults(situation, deployment, chain)):
@@ -762,7 +758,8 @@ def find_placement(
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
     if job.serving and crowding.is_crowded(situation):
         job = replace(job, occupancy=replace(job.occupancy, twins=crowding.twins(situation)))
-    job = replace(job, occupancy=replace(job.occupancy, is_filling_up=is_filling_up, lane=lane))
+    if is_filling_up:
+        job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
     placement = job.run(network)
     earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
     if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():

@@ -24,7 +24,6 @@ _DETOUR_S = 0.15
 _LONGEST_WAIT = 60.0
 _SHRINKING_THE_POOL = 1.0
 _BUSY = 8.0
-_IN_ANOTHER_LANE = 0.3
 _SECOND_WAVE = 1.5
 _SMALLEST_POOL = 48
 _ONLY_UPLINK = 8.0
@@ -85,7 +84,6 @@ class Prices:
             self.base *= _COURTESY_FOR_FEW_ENTRIES
             self.spare_hop = _SPARE_HOP_FOR_FEW_ENTRIES
         self.base += _congestion(site) + _scarcity(site)
-        self.base += _IN_ANOTHER_LANE * _other_lanes(site)
         self.base += _ONLY_UPLINK * _racks_with_no_other_uplink(network, site.avoid)
         self._displacing = {segment.id: _displacing(site, segment) for segment in site.chain.segments}
 
@@ -123,12 +121,6 @@ def _racks_with_no_other_uplink(network: Network, avoid: frozenset[str]) -> Vect
         if len(uplinks) == 1:
             counts[network.index[uplinks[0]]] += 1
     return counts
-
-
-def _other_lanes(site: Site) -> Mask:
-    """Marks the switches that the other placers prefer. Otherwise all would race for the same few."""
-    number, count = site.occupancy.lane
-    return np.asarray(np.arange(len(site.network.switches)) % count != number)
 
 
 def _crossings(site: Site) -> Vector:
