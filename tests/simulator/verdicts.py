@@ -65,7 +65,7 @@ class Judge:
     def _branches(self) -> Iterator[Verdict]:
         losses = []
         for branches in self._children.values():
-            by_end = sorted(branches, key=lambda first: self._last_shown[first].number)
+            by_end = sorted(branches, key=self._end)
             losses += pairwise(by_end)
         for lost, successor in sorted(losses, key=lambda pair: self._last_shown[pair[0]].number):
             last = self._last_shown[lost]
@@ -75,6 +75,19 @@ class Judge:
                 is_fork = last.shown_at > replaced_at
                 how = f"{self._register}: {successor} lacks all from {lost} to the shown {last}"
                 yield Verdict(FORK if is_fork else UNDONE, f"{how}, and {objection}")
+
+    def _end(self, first: Write) -> int:
+        """Dates a branch by its last shown write, or by the giving up of the switch that made it unfenced.
+
+        Such a switch may serve its own racks for longer than the recovered branch happens to get packets.
+        """
+        last = self._last_shown[first]
+        given_up = (
+            each for each in self._histories.deaths if each.is_given_up and each.switch == last.switch
+        )
+        unfenced = (each for each in given_up if last.at_s <= each.returned_s + FENCED_WITHIN_S)
+        ends = (each.writes_before for each in unfenced if not self._has_rejoined(each, first, last))
+        return min([last.number, *ends])
 
     def _from(self, first: Write) -> Iterator[Write]:
         ahead = [first]
