@@ -93,6 +93,8 @@ def test_on_any_graph_a_packet_that_has_a_path_arrives(seed):
     routing = routed(fabric, chain, placement)
     assert not routing.stranded
     check_every_failure(fabric, chain, hosts_of(placement), routing)
+    for node, entries in routing.entries.items():  # No bypass is a dead end once its failure is over.
+        assert all(hops for entry in entries for hops in entry.groups.values()), node
 
 
 def test_a_detour_has_backups_of_its_own():

@@ -11,6 +11,9 @@ has happened, they avoid it, and if the ECMP path meets it again later, that hop
 Where there is no way round the neighbour, the bypass avoids only the link. If the neighbour is then
 found dead from a second side, the packet has no path, or it needs a register's standby. So a standby
 gets packets only once its owner is unreachable, and never because one link to the owner failed.
+
+A copy that stands in may have no way on but the failed link itself. It is then routed over that link, where
+its packets wait. A bypass stays in use after its link has returned, so it must not be a dead end.
 """
 
 from collections import defaultdict
@@ -47,6 +50,10 @@ class _Failure:
     node: str
     neighbour: str
 
+    def healed(self) -> "_Failure":
+        """Rules out no link. Routes still keep off the neighbour if they can, so they share its bypasses."""
+        return _Failure(self.neighbour, self.neighbour)
+
 
 @dataclass(frozen=True, slots=True)
 class _Course:
@@ -61,6 +68,9 @@ class _Course:
     runs: dict[int, int]
     earlier_passes: int = 0
     next_pass: "_Course | None" = None
+
+    def unloaded(self) -> "_Course":
+        return replace(self, mbps=0.0, tail_mbps=dict.fromkeys(self.tail_mbps, 0.0))
 
 
 class Protector:
@@ -221,9 +231,8 @@ class Protector:
         standby = self._hosts[segment].standby
         if not standby or not (path := self._finder.find(owner, standby, slack_hops=BYPASS_SLACK_HOPS)):
             return ()
-        unloaded = replace(course, mbps=0.0, tail_mbps=dict.fromkeys(course.tail_mbps, 0.0))
         # Going on as if the owner were dead shares the entries of its bypasses. No link is ruled out.
-        run = self._stand_in(unloaded, segment, standby, _Failure(owner, owner))
+        run = self._stand_in(course.unloaded(), segment, standby, _Failure(owner, owner))
         return ((TO_STANDBY, (self._graph.follow(path, run),)),)
 
     def _stand_in(self, course: _Course, segment: int, host: str, failure: _Failure) -> int:
@@ -231,12 +240,17 @@ class Protector:
         if segment == len(self._hosts) - 1:
             groups = self._tails(course, host, failure)
             if course.next_pass:
-                groups += ((PASS_PORT, self._bypass(course.next_pass, 0, host, failure)),)
+                groups += ((PASS_PORT, self._way_on(course.next_pass, 0, host, failure)),)
             return self._run(course, segment, host, groups)
         onward = (
-            self._bypass(course, each, host, failure) for each in self._traffic.forks.following(segment)
+            self._way_on(course, each, host, failure) for each in self._traffic.forks.following(segment)
         )
         return self._run(course, segment, host, tuple(enumerate(onward)))
+
+    def _way_on(self, course: _Course, segment: int, stand_in: str, failure: _Failure) -> NextHops:
+        """Leads from a stand-in to a segment: round the failure, or else over the failed link."""
+        bypass = self._bypass(course, segment, stand_in, failure)
+        return bypass or self._bypass(course.unloaded(), segment, stand_in, failure.healed())
 
     def _tails(self, course: _Course, host: str, failure: _Failure | None) -> NextHopGroups:
         """Adds the ways from the last segment to every port: the path's own, or bypasses of a failure."""
@@ -257,7 +271,8 @@ class Protector:
         self, host: str, port: int, mbps: float, failure: _Failure | None, path: Path | None
     ) -> NextHops:
         if failure:
-            return self._bypass_to_port(host, port, mbps, failure)
+            bypass = self._bypass_to_port(host, port, mbps, failure)
+            return bypass or self._bypass_to_port(host, port, 0.0, failure.healed())
         tail = path or self._finder.find(host, self._traffic.endpoints[port]) or ()
         next_hops: NextHops = ()
         for at in reversed(range(len(tail) - 1)):
