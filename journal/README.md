@@ -56,6 +56,7 @@ One that is *superseded in part* says at its top by what.
 - [What a pause holds back](decisions/pausing-a-rollout.md)
 - [One revision for each packet](decisions/one-revision-for-each-packet.md), *superseded in part*
 - [An edit in two seconds](decisions/an-edit-in-two-seconds.md)
+- [An edit inside the outage](decisions/an-edit-inside-the-outage.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
@@ -153,6 +154,7 @@ One that is *superseded in part* says at its top by what.
 - [What the promise check found](runs/what-the-promise-check-found.md)
 - [What the simulator found](runs/what-the-simulator-found.md)
 - [Where an edit's time goes](runs/where-an-edits-time-goes.md)
+- [The main job, with an edit's work inside the outage](runs/the-main-job-with-overlap.md)
 - [A million rows](runs/a-million-rows.md)
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
