@@ -385,6 +385,8 @@ class Admission:
                 if is_first and subject.deployment not in self._now().state.deployments:
                     fitting = self._fit_sparing_idle_switches(subject, compiled, fit)
                     outcome = yield from self._arrivals.in_turn(compiled.build.chain, fitting)
+                elif is_first and self._may_take_the_last_idle_switches(subject, compiled.build.chain):
+                    outcome = yield from self._fit_sparing_idle_switches(subject, compiled, fit)
                 else:
                     outcome = (
                         yield from self._fit_or_carve(subject, compiled, fit) if is_first else fit(compiled)
@@ -404,6 +406,13 @@ class Admission:
             room = occupancy(self._now(), besides=subject.deployment)
             limits = next_limits(network, subject.service, room, attempts, self._now().switches_to_avoid())
         return refusal_of(kept + attempts)
+
+    def _may_take_the_last_idle_switches(self, subject: Subject, chain: Chain) -> bool:
+        state = self._now().state
+        if not crowding.lacks_idle_switches(self._now()):
+            return False
+        releases = state.releases_of(state.deployments[subject.deployment])
+        return all(release.chain.segments != chain.segments for release in releases)
 
     def _fit_or_carve(
         self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
@@ -446,10 +455,10 @@ class Admission:
     def _fit_sparing_idle_switches(
         self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
     ) -> Procedure[Fitted | Refusal]:
-        """Give a first version to `fit`. On a crowded fabric, carve it if that adds next to no bytes."""
+        """Give a split to `fit`. On a crowded fabric, carve it first if that adds next to no bytes."""
         carved = yield from self.carve(subject, compiled, spares_idle_switches=True)
         most_bytes = compiled.build.chain.metadata_bytes
-        if crowding.is_crowded(self._now()):
+        if subject.version == 1 and crowding.is_crowded(self._now()):
             most_bytes += self._now().policy.bytes_for_idle_switches
         if carved and carved.build.chain.metadata_bytes <= most_bytes:
             outcome = yield from fit(carved)
