@@ -4,7 +4,7 @@
 
 At 80% of all SRAM, edits took up to a minute, late programs carried many bytes, and drains did not end. `tasuki workload full-clos` now makes such
 fabrics, and `benchmarks.control.fullness` plays them to the real leader and compiler. With the old code no switch of 304 stayed idle. The last programs
-were split afresh for the smallest common free window, and one carried 21 bytes where 3 would do. An impossible edit was split for 6 s before its refusal.
+were split afresh for the smallest common free window, and one carried 21 bytes where 3 would do. An impossible edit took 6 s to refuse.
 
 **Every time below is simulated**: the processor time of each job, on a heavily loaded machine, in single runs of 25 edits unless it says otherwise.
 So "worst" is no p99. No full-size real cluster was measured. The *outside* programs are from the outside checks' generator, at their own sizes.
@@ -25,8 +25,8 @@ tenants' releases for a few points, and was not built. Repeated tables add anoth
 
 ## The choice
 
-Close all segments but those that find no room, and anneal those for a smaller switch. That needed no change to the walk. For pieces of 30% of a switch, 24 of 30
-programs kept their bytes, and the slowest took 0.6 s. For 20%, half did. So carving should begin while the scraps are still large.
+Close all segments but those that find no room, and anneal those for a smaller switch. That needed no change to the walk. For pieces of 30% of a switch, 26 of 30
+programs kept their bytes, and the slowest took 0.6 s. For 20%, 18 did. So carving should begin while the scraps are still large.
 A room of its own for each slot would fit the scraps exactly, but placements run side by side and would fight for the same ones. It was not built.
 
 Idle switches of 304, after the first versions of the outside programs at 80%. Each row adds to those above it:
@@ -55,10 +55,11 @@ The second row gained nothing because a whole burst passed the test for crowding
 | the same, 70% ¹ | 5.1 s | 0.6 s, 6.4 s | 8 | 8.8 | 6.5 s |
 | the same, 80% | 6.0 s | 1.2 s, 4.5 s | 6 | 8.8 | **41 s**, and one could not move |
 | `full-clos`, outside, 80% | 6.2 s | 3.1 s, 4.4 s | 4 | 10.8 | 8.8 s |
+| `full-clos`, tangled, 85% | 5.1 s | 1.0 s, 4.2 s | 15 | 9.8 | not run |
 | `full-wan`, tangled-guarded, 80% ² | 3.6 s | **5.7 s, 22 s** | 5 | 14.2 | **19 s** |
 | `full-mixed`, modular, 80% ² | 14.1 s | 1.4 s, **28 s**, and one 503 | 13 | 14.1 | **41 s**, and one could not move |
 
-¹ Before the last two changes. ² Never tuned on, and 48 edits. Medians include edits of entries. No version carried more than its witness, which is
+¹ Before the last two changes. ² Never tuned on, and 50 edits. Medians include edits of entries. No version carried more than its witness, which is
 easy to beat, and each impossible edit was refused within 0.3 s. `tasuki place --time-limit 20` placed the outside programs in 18.3 s on two busy cores, with 7 bytes at worst.
 
 ## What is still open
