@@ -6,8 +6,9 @@ import pytest
 
 from tasuki.fabric import Demand, Fabric
 from tasuki.place import Occupancy
-from tasuki.rollout import Build, Receipt, intent, routes
+from tasuki.rollout import Build, Receipt, intent
 from tasuki.rollout.admission import place_job
+from tasuki.rollout.flips import release_to_run
 from tasuki.rollout.lifecycle import Cause
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
@@ -168,7 +169,7 @@ def test_a_flip_does_not_skip_a_copy_whose_switch_is_slow_to_drain():
     draft.update_deployment(cluster.deployment("a"), serving=serving)
     draft.update_node(slow, pipeline=replace(draft.state.node(slow).pipeline, segments=()))
     draft.transition(slow, Cause.CLAIMED)
-    assert routes.release_to_run(draft, draft.state.deployments["a"]) == serving
+    assert release_to_run(draft, draft.state.deployments["a"]) == serving
 
 
 def test_a_step_has_the_detours_of_all_who_leave_its_switch_even_on_roomy_links():

@@ -16,7 +16,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.route_orders import RouteOrders
-from tasuki.rollout.routes import route_job
+from tasuki.rollout.router import route_job
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain

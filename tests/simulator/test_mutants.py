@@ -8,7 +8,17 @@ from tasuki.control.domain.assignments import Assignments
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Phase
 from tasuki.place import Occupancy
-from tasuki.rollout import AdminState, Deployment, admission, intent, reconciler, rehearsal, routes
+from tasuki.rollout import (
+    AdminState,
+    Deployment,
+    admission,
+    harms,
+    intent,
+    reconciler,
+    rehearsal,
+    router,
+    routes,
+)
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric
@@ -104,7 +114,8 @@ def heeds_a_replaced_controller(patch):
 
 
 def lets_a_drain_overload_links(patch):
-    patch.setattr(routes, "worsened_links", lambda old, new: ())
+    for module in (harms, router, routes):
+        patch.setattr(module, "worsened_links", lambda old, new: ())
 
 
 def acknowledges_without_a_rehearsal(patch):

@@ -12,16 +12,12 @@ from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout import accounts, buffering, counters, custody, early_routes, losses, rest
+from tasuki.rollout.flips import can_wait_for_an_outage, is_a_repair, would_abandon_packets
 from tasuki.rollout.giving_up import is_gone
+from tasuki.rollout.harms import NO_ROUTES
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.room import charge_for
-from tasuki.rollout.routes import (
-    NO_ROUTES,
-    can_wait_for_an_outage,
-    is_a_repair,
-    keep_room_of_detour,
-    would_abandon_packets,
-)
+from tasuki.rollout.routes import keep_room_of_detour
 from tasuki.rollout.run_states import RunCause, RunState
 from tasuki.rollout.settlement import note_missing_counts
 from tasuki.rollout.situation import Situation

@@ -26,11 +26,13 @@ from tasuki.rollout import (
     upkeep,
 )
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts
+from tasuki.rollout.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.indexed import differences, mapped
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.plans import unsettled_deployments, unused_releases
-from tasuki.rollout.routes import Need, Router
+from tasuki.rollout.router import Router
+from tasuki.rollout.routes import Need
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, Stage, State, link_ends
@@ -264,7 +266,7 @@ def _is_repairing(situation: Situation) -> bool:
     state = situation.state
     repairs = [successor for _, successor in losses.Damage(situation).under_repair()]
     for generation in state.generations.unusual:
-        if generation.stage is Stage.PENDING and routes.gives_paths_back(state, generation):
+        if generation.stage is Stage.PENDING and gives_paths_back(state, generation):
             repairs.append(generation)
     return any(situation.now_s < repair.created_s + situation.policy.right_of_way_s for repair in repairs)
 
@@ -296,6 +298,6 @@ def _forget(situation: Situation) -> None:
         del state.releases[serial]
     for release in _with_detours(state.releases).values():
         if state.requested().isdisjoint(release.carrying):
-            state.releases[release.serial] = release.with_detour(routes.NO_ROUTES)
+            state.releases[release.serial] = release.with_detour(NO_ROUTES)
     if (state.steps or state.resting) and not any(unfinished(situation)):
         Schedule().put_into(state)

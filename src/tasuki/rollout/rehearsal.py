@@ -18,10 +18,10 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import Routing, is_overloaded
 from tasuki.rollout import rest
 from tasuki.rollout.hardware import changes
+from tasuki.rollout.harms import NO_ROUTES, harm
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import charges_of, largest_charge
 from tasuki.rollout.route_jobs import RouteJob
-from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.schedule import Schedule, merged
 from tasuki.rollout.situation import Memory, Situation
 from tasuki.rollout.state import Deployment, Release

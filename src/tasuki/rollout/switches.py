@@ -15,8 +15,10 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest, standbys
 from tasuki.rollout.budget import generations_to_reprogram
+from tasuki.rollout.flips import lent_releases
 from tasuki.rollout.giving_up import said_off
 from tasuki.rollout.hardware import restarts
+from tasuki.rollout.harms import harm, needless_harm, newly_stranded
 from tasuki.rollout.indexed import inverted
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -32,17 +34,8 @@ from tasuki.rollout.room import (
     wanted_when_empty,
     wanting,
 )
-from tasuki.rollout.routes import (
-    Router,
-    harm,
-    install,
-    lent_releases,
-    needless_harm,
-    newly_stranded,
-    record_detour,
-    route_job,
-    unreserved_entries,
-)
+from tasuki.rollout.router import Router, route_job, unreserved_entries
+from tasuki.rollout.routes import install, record_detour
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step
 

@@ -25,10 +25,11 @@ from tasuki.place import (
     is_overloaded,
     most_route_entries,
 )
+from tasuki.rollout.harms import NO_ROUTES, harm, newly_stranded
 from tasuki.rollout.indexed import Derived, IndexedTable, cached_while_alive, derived_by, inverted
 from tasuki.rollout.room import charge_for, largest_charge, wanted_by
 from tasuki.rollout.route_jobs import RouteJob
-from tasuki.rollout.routes import NO_ROUTES, excusing, harm, newly_stranded
+from tasuki.rollout.router import excusing
 from tasuki.rollout.schedule import Schedule, along, explicit_routes, usable
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, ExplicitRoutes, Generation, Node, Release, Step

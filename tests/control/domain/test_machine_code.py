@@ -10,7 +10,7 @@ from tasuki.emulator.device.worker import Loader
 from tasuki.forwarding import Phase, Pipeline, Run
 from tasuki.rollout import generations, intent
 from tasuki.rollout.configs import NodeConfigs
-from tasuki.rollout.routes import MOST_BYTECODE_PPS
+from tasuki.rollout.router import MOST_BYTECODE_PPS
 from tasuki.rollout.state import Wait
 from tests.control.domain.rig import NODES, bank, line_routes, nodes_in_this_process, segment
 from tests.rollout.scenario import Scenario

@@ -56,7 +56,7 @@ from tasuki.rollout.counters import (
     last_known,
     set_counters,
 )
-from tasuki.rollout.routes import holders_of
+from tasuki.rollout.router import holders_of
 from tasuki.shards import Sharding, Slice
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 

@@ -23,6 +23,7 @@ from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.hardware.records import RETIREMENT
+from tasuki.rollout.harms import NO_ROUTES, harm
 from tasuki.rollout.indexed import IndexedTable, Stamp
 from tasuki.rollout.jobs import (
     CallJob,
@@ -39,7 +40,6 @@ from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of
 from tasuki.rollout.route_jobs import RouteJob
-from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State, Tallies
 from tasuki.rollout.tenancy import OPERATOR
