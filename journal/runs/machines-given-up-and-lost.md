@@ -13,3 +13,17 @@ These held: `one_version_each`, `live_means_live`, `reachable_means_live`, `writ
 | `drops_have_true_reasons`, `overestimates_have_a_cause` | `no_path` was up to 25 above what the check allows, just after the return. `switch_failure` rose by thousands then, and was also too high during the cut. |
 | `changes_lose_nothing` | 29 packets, sent 1 to 3 s before the second machine was killed. |
 | `counts_keep_up`, `counts_are_shown`, `writes_end` | Counts were up to 12.5 s behind. Three readings were up to 6 s behind, and did not say so. Writes waited up to 6.3 s. |
+
+## After the fixes
+
+The same command and seed at 57921243, on 18 cores that were nearly free. One packet with a path was lost, 0.07 s after the kill. Edits, writes, order and the reasons for drops now hold. **It still does not pass.**
+
+| broken | what was seen |
+|---|---|
+| `woken_nodes_carry` | 60 packets waited up to 0.6 s after the return. |
+| `buffering_ends` | Packets arrived up to 99 s late. |
+| `overestimates_have_a_cause` | `switch_failure` was above the check's bound for four tenants: 969 against 494, for one. |
+| `counts_keep_up`, `counts_are_shown` | One tenant's counts were up to 14.5 s behind, and said so. None were shown for up to 5.7 s. |
+| `good_edits_pass` | Ten versions with a port on the silent machine were refused, since no flip could reach it. |
+
+A run just before, on three shared cores, had also broken `flows_keep_order`, `writes_end`, `changes_lose_nothing`, `errands_lose_nothing` and `primaries_hear_everything`. Those were not traced.
