@@ -70,6 +70,11 @@ class Cluster:
     def state(self) -> State:
         return self._reconciler.state
 
+    def close(self) -> None:
+        for pool in self._workers.values():
+            for worker in pool:
+                worker.close()
+
     # Asking
 
     def begin_edit(self, build: Build) -> int:

@@ -1,14 +1,17 @@
 """A placer or a router with a process, a mirror and caches of its own. Its caller waits for each job."""
 
+import gc
 import pickle
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from multiprocessing import get_context
 from multiprocessing.reduction import ForkingPickler
 
 from tasuki.control.mirrors import Changes, Mirror, Sent, Update
+from tasuki.fabric import Fabric
 from tasuki.place import Network
 from tasuki.rollout import RouteBatch, RouteJob, Situation, SituationJob, reconciler
 
@@ -19,7 +22,10 @@ class Worker:
     def __init__(self, network: Network) -> None:
         self.free_s = 0.0
         self._sent = Sent()
-        self._process = ProcessPoolExecutor(1, get_context("fork"), _set_up, (network,))
+        self._process = ProcessPoolExecutor(1, get_context("spawn"), _set_up, (replace(network.fabric),))
+
+    def close(self) -> None:
+        self._process.shutdown()
 
     def request_for(self, job: reconciler.Job) -> bytes:
         match job:
@@ -36,8 +42,10 @@ class Worker:
         return self._process.submit(_timed, request).result()
 
 
-def _set_up(network: Network) -> None:
+def _set_up(fabric: Fabric) -> None:
     global _own
+    gc.disable()  # A real worker collects between its jobs.
+    network = Network(fabric)
     _own = Mirror(network), network
 
 
