@@ -86,7 +86,10 @@ class Judge:
             each for each in self._histories.deaths if each.is_given_up and each.switch == last.switch
         )
         unfenced = (each for each in given_up if last.at_s <= each.returned_s + FENCED_WITHIN_S)
-        ends = (each.writes_before for each in unfenced if not self._has_rejoined(each, first, last))
+        on_old_cells = (
+            each for each in unfenced if (held := each.held.get(self._register)) and includes(last, held)
+        )
+        ends = (each.writes_before for each in on_old_cells if not self._has_rejoined(each, first, last))
         return min([last.number, *ends])
 
     def _from(self, first: Write) -> Iterator[Write]:
