@@ -16,7 +16,7 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath, python_datapath
+from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath
 from tasuki.emulator.engine import Segment, connected_socket, listening_socket, send_datagrams
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
@@ -30,6 +30,7 @@ from tasuki.forwarding.packets import (
     split_records,
     vxlan_header,
 )
+from tests.emulator.datapath.twin import python_datapath
 from tests.support.programs import replicating, samples
 from tests.support.waiting import PATIENCE_S
 

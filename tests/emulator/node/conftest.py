@@ -1,6 +1,7 @@
 import pytest
 
-from tasuki.emulator.datapath import native_datapath, python_datapath
+from tasuki.emulator.datapath import native_datapath
+from tests.emulator.datapath.twin import python_datapath
 from tests.emulator.node.rig import Rig
 from tests.support.graphs import square
 

@@ -17,20 +17,17 @@ The machine stays right beside it for four reasons.
   not, since no packet may use a register before the `Close` that follows them.
 
 ```
-interface              what a node asks of a datapath: start here
-frames                 the byte stream of a session
-thread, links, hosts   a datapath in Python: the twins of the C files in engine/native, which nodes run
-shared                 what those three have in common
+interface   what a node asks of a datapath: start here
+frames      the byte stream of a session
 ```
+
+The thread itself is in engine/native: `datapath.h` lists its files.
 """
 
-import time
 from collections.abc import Callable
 
 from tasuki.emulator.datapath.interface import GATED, Datapath, Rate, TrafficClass, Upcall
-from tasuki.emulator.datapath.thread import PythonDatapath
 from tasuki.emulator.engine import NativeLoop
-from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.packets import Loop
 
 NewDatapath = Callable[[int, float], tuple[Datapath, Loop]]
@@ -42,11 +39,6 @@ def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
     return loop.start_datapath(fence_s), loop
 
 
-def python_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
-    loop = PacketLoop(budget_bytes, time.thread_time, time.monotonic)
-    return PythonDatapath(loop, fence_s), loop
-
-
 __all__ = [
     "GATED",
     "Datapath",
@@ -55,5 +47,4 @@ __all__ = [
     "TrafficClass",
     "Upcall",
     "native_datapath",
-    "python_datapath",
 ]

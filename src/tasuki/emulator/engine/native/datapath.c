@@ -1,4 +1,4 @@
-/* The thread, its lock, and what Python sees. The twin of tasuki.emulator.datapath.thread. */
+/* The thread, its lock, and what Python sees. */
 #include "datapath.h"
 #include <signal.h>
 #include <sys/eventfd.h>

@@ -1,5 +1,5 @@
-/* The thread that moves a node's packets. tasuki.emulator.datapath says what it does and why that is safe,
- * and has its twin in Python, with the same names. Read those first.
+/* The thread that moves a node's packets. tasuki.emulator.datapath says what it does and why that is safe.
+ * tests/emulator/datapath/twin has the same in Python, with the same names.
  *
  *   datapath.c   the thread, its lock, and what Python sees
  *   links.c      sessions with neighbours: frames, liveness and capacity

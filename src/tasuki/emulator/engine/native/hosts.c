@@ -1,4 +1,4 @@
-/* Datagrams from and to hosts. The twin of tasuki.emulator.datapath.hosts. */
+/* Datagrams from and to hosts: batching and policing. */
 #include "datapath.h"
 
 enum { ENOUGH_DATAGRAMS = 2048 };

@@ -1,4 +1,12 @@
-/* Sessions with neighbours. The twin of tasuki.emulator.datapath.links. */
+/* Sessions with neighbours: frames, liveness and capacity.
+ *
+ * Packets go only to a neighbour heard from lately. A busy link stays trusted by a few bytes from the receiver
+ * now and then. An idle one costs nothing, and one round trip when it is next used.
+ *
+ * A link lets a burst through on credit, where a real one would have queued it. So its queue is the credit that
+ * has been spent and not yet earned again, together with whatever really waits. The receiver can work out the
+ * first part too. A packet is never shown its own batch, which only the emulator has gathered.
+ */
 #include "datapath.h"
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -12,7 +20,8 @@ enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, 
 enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20 };
 enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
 
-/* As shares of the fence time. */
+/* As shares of the fence time: when a receiver speaks unasked, a sender probes, a sender holds packets, a
+ * probe's silence is reported, and a watched link is looked at. */
 static const double VOLUNTEER = 0.11, PROBE = 0.15, TRUST = 0.19, SILENCE = 1.0 / 6, WATCH = 0.5;
 static const double SIZE_WEIGHT = 0.125;
 
@@ -356,7 +365,10 @@ static bool has_fenced_us(Link *link, double unread_for_s) {
     return info.tcpi_last_data_recv >= unread_for_s * 1000;
 }
 
-/* See `_wake` of the twin. */
+/* Reads the clock. Ends every session if this node has stood still, and a neighbour has fenced it.
+ *
+ * Other neighbours may have begun to probe it later. An answer would bring their packets to a node that is
+ * being left out of the routes. With their sessions ended, the packets take their backups. */
 void wake(Datapath *self) {
     double before = self->woke_at, long_s = WATCH * self->fence_s;
     read_clock(self);

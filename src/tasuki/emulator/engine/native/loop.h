@@ -9,6 +9,7 @@ enum {
 };
 enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
 enum { GATE_OUTLET = SAMPLES_OUTLET + 5 };
+enum { VNI_KEY = 1 << 24, MOST_MARK_TABLES = 1 << 20 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
 /* ../loop.py packs these as 64-bit words, each group's backups behind its first exit. `place` is where the
@@ -94,6 +95,32 @@ void loop_shrink(Loop *);
 
 /* Whether Python may use the loop now. If not, an exception is set. */
 bool loop_is_ours(Loop *);
+
+static inline Rule **find_rule(Loop *self, i64 key) {
+    Rule **place = &self->buckets[(u64)key % BUCKET_COUNT];
+    while (*place && (*place)->key != key)
+        place = &(*place)->next;
+    return place;
+}
+
+static inline void mark_counted(Loop *self, Rule *rule) {
+    if (!rule->counted) {
+        rule->counted = true;
+        rule->next_counted = self->counted;
+        self->counted = rule;
+    }
+}
+
+static inline void count(Loop *self, Rule *rule, int event) {
+    mark_counted(self, rule);
+    rule->counts[event]++;
+}
+
+static inline Buffer *mark_table(Loop *self, i64 number) {
+    while (self->mark_tables.used <= (u64)number % MOST_MARK_TABLES * sizeof(Buffer))
+        append(&self->mark_tables, &(Buffer){0}, sizeof(Buffer));
+    return (Buffer *)self->mark_tables.bytes + (u64)number % MOST_MARK_TABLES;
+}
 
 static inline u32 vni_of(Frame datagram) {
     return datagram.bytes[4] << 16 | datagram.bytes[5] << 8 | datagram.bytes[6];

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, SOL_SOCKET, fromfd
 
 from tasuki.emulator.datapath.interface import TrafficClass, Upcall
-from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
+from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.packets import (
     EXCESS,

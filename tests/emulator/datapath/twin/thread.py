@@ -10,10 +10,10 @@ import select
 import threading
 import weakref
 
-from tasuki.emulator.datapath.hosts import Intake, Policer, deliver
+from tests.emulator.datapath.twin.hosts import Intake, Policer, deliver
 from tasuki.emulator.datapath.interface import GATED, Rate, Upcall
-from tasuki.emulator.datapath.links import WATCH, Link
-from tasuki.emulator.datapath.shared import Bucket, Shared
+from tests.emulator.datapath.twin.links import WATCH, Link
+from tests.emulator.datapath.twin.shared import Bucket, Shared
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLET, MAY_GROW_OUTLET
 from tasuki.p4 import Queue

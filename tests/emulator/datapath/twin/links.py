@@ -1,12 +1,4 @@
-"""Sessions with neighbours: frames, liveness and capacity. The twin of engine/native/links.c.
-
-Packets go only to a neighbour heard from lately. A busy link stays trusted by a few bytes from the receiver
-now and then. An idle one costs nothing, and one round trip when it is next used.
-
-A link lets a burst through on credit, where a real one would have queued it. So its queue is the credit that
-has been spent and not yet earned again, together with whatever really waits. The receiver can work out the
-first part too. A packet is never shown its own batch, which only the emulator has gathered.
-"""
+"""Sessions with neighbours: frames, liveness and capacity. The twin of engine/native/links.c."""
 
 import contextlib
 import fcntl
@@ -22,7 +14,7 @@ from dataclasses import replace
 
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.datapath.interface import Upcall
-from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
+from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.packets import (

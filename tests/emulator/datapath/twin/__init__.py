@@ -1,0 +1,11 @@
+"""A datapath in Python, with the names of the C files in engine/native. Tests hold the two together."""
+
+import time
+
+from tasuki.forwarding.loop import PacketLoop
+from tests.emulator.datapath.twin.thread import PythonDatapath
+
+
+def python_datapath(budget_bytes, fence_s):
+    loop = PacketLoop(budget_bytes, time.thread_time, time.monotonic)
+    return PythonDatapath(loop, fence_s), loop
