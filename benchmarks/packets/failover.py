@@ -20,7 +20,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.packets.line_rate import describe
+from benchmarks.packets.line_rate import busy_switches, describe
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
 from tasuki.emulator.traffic import Report, Traffic
@@ -28,18 +28,6 @@ from tasuki.emulator.traffic import Report, Traffic
 WARM_UP_S, WATCH_S, RECOVERY_S = 5, 1, 1
 AROUND_S = 0.025
 BUSIEST = 100
-
-
-def busy_switches(cluster: RunningCluster) -> list[int]:
-    """Returns the pids of the switches that use the most processor time just now."""
-    pids = [process.pid for process in cluster.processes().values() if process.role == "switch"]
-    before = {pid: cpu_ticks(pid) for pid in pids}
-    time.sleep(WARM_UP_S)
-    return sorted(pids, key=lambda pid: before[pid] - cpu_ticks(pid))[:BUSIEST]
-
-
-def cpu_ticks(pid: int) -> int:
-    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
 class Delays(NamedTuple):
@@ -68,7 +56,7 @@ def summary(delays_ms: Sequence[float]) -> str:
 
 def kill_in_turn(cluster: RunningCluster, traffic: Traffic, kills: int) -> list[str]:
     """Kills the busiest switch, and then others of the hundred busiest."""
-    busiest, *others = busy_switches(cluster)
+    busiest, *others = busy_switches(cluster, WARM_UP_S)[:BUSIEST]
     quiet, killed = [], []
     for victim in [busiest, *random.Random(1).sample(others, kills - 1)]:
         quiet.append(time_packets(traffic))

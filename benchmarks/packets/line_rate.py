@@ -3,6 +3,8 @@
 python -m benchmarks.packets.line_rate WORKLOAD --pps 1000000 --seconds 300 --edits 100 --drain random
 python -m benchmarks.packets.line_rate WORKLOAD --ramp 500000 1000000 1500000
 python -m benchmarks.packets.line_rate WORKLOAD --pps 1500000 --flows 1000000 --fill 1000
+python -m benchmarks.packets.line_rate WORKLOAD --tenant lb-00 --declared 2000000 --edits 0
+python -m benchmarks.packets.line_rate WORKLOAD --kill switch leader --store etcd
 """
 
 import argparse
@@ -10,6 +12,7 @@ import json
 import math
 import os
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -55,15 +58,45 @@ class Meter:
         return time.monotonic() * os.sysconf("SC_CLK_TCK"), ticks
 
 
-def enlarged(options: argparse.Namespace, copy: Path) -> Path:
-    """Returns the workload to run, which is a copy if it needs more flows or rows."""
-    if not (options.flows or options.fill):
+def busy_switches(cluster: RunningCluster, watch_s: float) -> list[int]:
+    """Returns the pids of the switches, first the one that uses the most processor time just now."""
+    pids = [process.pid for process in cluster.processes().values() if process.role == "switch"]
+    before = {pid: cpu_ticks(pid) for pid in pids}
+    time.sleep(watch_s)
+    return sorted(pids, key=lambda pid: before[pid] - cpu_ticks(pid))
+
+
+def cpu_ticks(pid: int) -> int:
+    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+
+
+def adapted(options: argparse.Namespace, copy: Path) -> Path:
+    """Returns the workload to run, which is a copy if the options change it."""
+    if not (options.flows or options.fill or options.tenant or options.declared):
         return options.workload
     shutil.copytree(options.workload, copy)
+    for path in [*copy.glob("deployments/*.json"), *copy.glob("edits/*.json")] if options.tenant else ():
+        if json.loads(path.read_bytes())["name"] != options.tenant:
+            path.unlink()
     for unused in sorted(copy.glob("edits/*.json"))[0 if options.ramp else options.edits :]:
         unused.unlink()
-    enlarge_workload(copy, flows=options.flows, fill_rows=options.fill, cores=len(os.sched_getaffinity(0)))
+    if options.declared:
+        declare_demand(copy, options.declared)
+    if options.flows or options.fill:
+        cores = len(os.sched_getaffinity(0))
+        enlarge_workload(copy, flows=options.flows, fill_rows=options.fill, cores=cores)
     return copy
+
+
+def declare_demand(workload: Path, pps: float) -> None:
+    """Scales every version's demand, so that the first versions together declare this rate."""
+    firsts = list(workload.glob("deployments/*.json"))
+    versions = {path: json.loads(path.read_bytes()) for path in (*firsts, *workload.glob("edits/*.json"))}
+    scale = pps / sum(row["pps"] for path in firsts for row in versions[path]["demand"])
+    for path, version in versions.items():
+        for row in version["demand"]:
+            row["pps"] = math.ceil(row["pps"] * scale)
+        path.write_text(json.dumps(version))
 
 
 def describe_load(exercise: Exercise) -> str:
@@ -114,21 +147,41 @@ def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
     return outcome
 
 
+def kill(cluster: RunningCluster, exercise: Exercise, victim: str, after_s: float) -> None:
+    time.sleep(after_s)
+    if victim == "leader":
+        cluster.signal(signal.SIGKILL, exercise.client.cluster().leader)
+    else:
+        os.kill(busy_switches(cluster, 1)[0], signal.SIGKILL)
+    print("killed the", victim, flush=True)
+
+
 def hold(
-    options: argparse.Namespace, exercise: Exercise, traffic: Traffic, meter: Meter, load: str
+    options: argparse.Namespace,
+    cluster: RunningCluster,
+    exercise: Exercise,
+    traffic: Traffic,
+    meter: Meter,
+    load: str,
 ) -> list[str]:
     by_deployment, edits, start = defaultdict(list), exercise.edits[: options.edits], time.monotonic()
     for number, version in enumerate(edits):
         by_deployment[version.name].append(
             (start + options.seconds * (number + 1) / (len(edits) + 2), version)
         )
-    with ThreadPoolExecutor(len(by_deployment) + 1) as pool:
+    with ThreadPoolExecutor(len(by_deployment) + len(options.kill) + 1) as pool:
         editing = [pool.submit(edit_on_time, exercise, traffic, timed) for timed in by_deployment.values()]
         case = options.workload / "maintenance" / f"{options.drain}.json"
         draining = options.drain and pool.submit(
             drain, exercise, case, options.seconds / 3, options.seconds / 5
         )
+        killing = [
+            pool.submit(kill, cluster, exercise, victim, options.seconds * turn / (len(options.kill) + 1))
+            for turn, victim in enumerate(options.kill, 1)
+        ]
         watch(exercise, traffic, meter, options.seconds, load)
+    for future in killing:
+        future.result()
     outcomes = [outcome for future in editing for outcome in future.result()]
     return [*describe_edits(exercise, outcomes), *([f"drain: {draining.result()}"] if draining else [])]
 
@@ -182,7 +235,7 @@ def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise
             traffic.set_scale(pps / exercise.demand_pps)
             watch(exercise, traffic, meter, RAMP_STEP_S, load)
         if not options.ramp:
-            lines = hold(options, exercise, traffic, meter, load)
+            lines = hold(options, cluster, exercise, traffic, meter, load)
         lines.append(f"cores: {whole_run.line()}")
         account = exercise.finish(traffic)
         lines += describe_overflows(exercise, account)
@@ -205,13 +258,28 @@ def main() -> None:
     )
     parser.add_argument("--flows", type=int, default=0, help="in all, skewed; default: the workload's")
     parser.add_argument("--fill", type=int, default=0, help="rows in each table; default: the workload's")
+    parser.add_argument("--tenant", help="deploy only this one")
+    parser.add_argument("--declared", type=float, help="scale the demand to this many packets a second")
+    parser.add_argument(
+        "--kill",
+        nargs="+",
+        default=[],
+        choices=["switch", "leader"],
+        help="in turn; the switch is the busiest",
+    )
+    parser.add_argument("--store", choices=["sqlite", "etcd"], default="sqlite")
     parser.add_argument("--processes", type=int, help="of the generator")
     parser.add_argument("--state", type=Path, help="keep the cluster's folder and logs here")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        workload = enlarged(options, Path(scratch, "workload"))
+        workload = adapted(options, Path(scratch, "workload"))
         with (
-            running_cluster(workload / "fabric.json", options.state or Path(scratch, "state")) as cluster,
+            running_cluster(
+                workload / "fabric.json",
+                options.state or Path(scratch, "state"),
+                store=options.store,
+                orchestrators=1 + ("leader" in options.kill),
+            ) as cluster,
             Exercise(workload, cluster.state.path) as exercise,
         ):
             sys.exit(0 if run(options, cluster, exercise) else 1)

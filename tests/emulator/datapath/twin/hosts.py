@@ -11,7 +11,6 @@ from dataclasses import dataclass, field
 from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, SOL_SOCKET, fromfd
 
 from tasuki.emulator.datapath.interface import TrafficClass, Upcall
-from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.packets import (
     EXCESS,
@@ -21,6 +20,7 @@ from tasuki.forwarding.packets import (
     split_records,
     vxlan_header,
 )
+from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 
 _ENOUGH_DATAGRAMS = 2048
 _STAMP = struct.Struct("ll")

@@ -14,7 +14,6 @@ from dataclasses import replace
 
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.datapath.interface import Upcall
-from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.packets import (
@@ -28,6 +27,7 @@ from tasuki.forwarding.packets import (
     split_records,
 )
 from tasuki.p4 import Queue
+from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets,
 _VOLUNTEER, _PROBE, _TRUST = 0.11, 0.15, 0.19

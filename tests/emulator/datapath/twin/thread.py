@@ -10,13 +10,13 @@ import select
 import threading
 import weakref
 
-from tests.emulator.datapath.twin.hosts import Intake, Policer, deliver
 from tasuki.emulator.datapath.interface import GATED, Rate, Upcall
-from tests.emulator.datapath.twin.links import WATCH, Link
-from tests.emulator.datapath.twin.shared import Bucket, Shared
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLET, MAY_GROW_OUTLET
 from tasuki.p4 import Queue
+from tests.emulator.datapath.twin.hosts import Intake, Policer, deliver
+from tests.emulator.datapath.twin.links import WATCH, Link
+from tests.emulator.datapath.twin.shared import Bucket, Shared
 
 _FULLEST_SOCKET_DATAGRAMS = 1 << 18
 
