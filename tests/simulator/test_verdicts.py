@@ -206,3 +206,15 @@ def test_a_copy_that_has_missed_one_cell_is_torn(record):
     record.cells["b"].values["latest"] = record.cells["a"].values["latest"]
     record.run("b", serial=15)
     assert record.broken() == {TORN}
+
+
+@pytest.mark.parametrize(("was_cut_off", "broken"), [(True, set()), (False, {UNDONE})])
+def test_a_standby_that_is_killed_later_excuses_only_the_writes_that_it_had(record, was_cut_off, broken):
+    if was_cut_off:
+        record.cut()
+    record.run("a")
+    record.kill("a")
+    record.kill("b")
+    record.report()
+    record.run("c")
+    assert record.broken() == broken

@@ -134,8 +134,12 @@ class Judge:
         """Says whether the failures up to a death are enough to leave a branch on no switch."""
         if not death.failures or self._has_one_copy:
             return bool(death.failures)
-        earlier, first_shown_at = death.failures[:-1], min(write.shown_at for write in self._from(lost))
-        of_holders = (each for each in deaths if includes(each.held.get(self._register), lost))
+        earlier = death.failures[:-1]
+        of_holders = [each for each in deaths if includes(each.held.get(self._register), lost)]
+        # What a later failure took from a second switch needs no other explanation. The rest does.
+        later = [each.held[self._register] for each in of_holders if death.failures[-1] in each.failures[:-1]]
+        alone = (write for write in self._from(lost) if not any(includes(held, write) for held in later))
+        first_shown_at = min((write.shown_at for write in alone), default=math.inf)
         return any(began_at < first_shown_at for began_at in earlier) or any(
             each.failures[-1] in earlier for each in of_holders if each.failures
         )
