@@ -67,6 +67,7 @@ One that is *superseded in part* says at its top by what.
 ### Registers
 
 - [One history for each register: terms and an arbiter](decisions/terms-and-an-arbiter.md)
+- [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md)
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)

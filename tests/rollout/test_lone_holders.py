@@ -10,6 +10,7 @@ from tasuki.rollout import AdminState, Totals, intent, standbys
 from tests.rollout.scenario import Scenario, observed_with
 from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_full_links import fabric
+from tests.simulator.histories import includes
 
 REGISTER = "a:r0"
 
@@ -137,3 +138,25 @@ def test_one_wave_does_not_take_a_holder_together_with_the_only_other_switch(hol
     build = cluster.build("b", "x", blocks=1, pps=1)
     cluster.acknowledge("b", build, cluster.propose("b", build, avoid=frozenset([staying])))
     never_alone_until(cluster, lambda: bool(cluster.deployment("b").live_version))
+
+
+def test_a_recovery_takes_the_cells_that_a_lone_owner_gave_to_the_standby_of_abandoned_routes():
+    cluster = counting_on(three_hosts())
+    owner, standby = holders(cluster)
+    [third] = cluster.fabric.switches.keys() - {owner, standby, "w", "e"}
+    histories = cluster.promises.histories
+
+    def latest_on(switch: str):
+        return histories.latest_in(cluster.wiring.processes[switch].machine.cells(REGISTER))
+
+    cluster.fail_node(standby, "pause", 8)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        cluster.wait(1)
+        copied = latest_on(third)
+        assert not includes(latest_on(standby), copied)
+        cluster.fail_node(owner, "kill", 30)
+        cluster.wait(1)
+    cluster.wait(15)
+    assert histories.last_shown[REGISTER].switch != owner
+    assert includes(histories.last_shown[REGISTER], copied)

@@ -2,18 +2,12 @@
 
 import pytest
 
-from tests.simulator.promises import BrokenPromiseError
 from tests.simulator.registers import RegisterWorld
 
 SEEDS_PER_TEST = 25
 
 
-@pytest.mark.xfail(reason="Only committed holders are asked.", raises=BrokenPromiseError, strict=True)
-def test_a_recovery_finds_the_writes_that_a_lone_owner_gave_to_a_standby_of_abandoned_routes():
-    RegisterWorld.of(0).run()
-
-
-@pytest.mark.parametrize("first", range(1, 501, SEEDS_PER_TEST))
+@pytest.mark.parametrize("first", range(0, 500, SEEDS_PER_TEST))
 def test_no_failure_forks_a_register_undoes_a_write_or_reorders_a_flow(first):
     for seed in range(first, first + SEEDS_PER_TEST):
         try:

@@ -84,6 +84,8 @@ class ReplicaSet:
 
     The leader writes off a holder that is dead, or that the operator has given up. That one is then not among
     the `switches`, and the set `is_short`. Once the `arbiter` can vote no more, its last `vote` replaces it.
+    A set that `is_a_learner` has one switch, of a generation that was never committed. Nodes are told only of
+    a set that `is_awaited`, as a learner is from the moment that a recovery needs it.
     """
 
     switches: tuple[str, ...]
@@ -91,6 +93,8 @@ class ReplicaSet:
     arbiter: str | None = None
     vote: Vote | None = None
     is_short: bool = False
+    is_a_learner: bool = False
+    is_awaited: bool = True
 
 
 class Conclusion(enum.IntEnum):

@@ -9,7 +9,7 @@ from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.forwarding.entries import Hop, ordered_groups
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.buffering import has_register_ahead
-from tasuki.rollout.custody import keepers_of
+from tasuki.rollout.custody import earlier_holders, keepers_of
 from tasuki.rollout.indexed import cached_while_alive, differences, mapped
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.plans import unsettled_deployments
@@ -234,7 +234,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
         waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
         earlier_holders={
-            register: kept
+            register: earlier_holders(kept)
             for register, kept in generation.keepers.items()
             if node in generation.routing.holders.get(register, ())
         },

@@ -9,12 +9,14 @@ tell each generation of all earlier ones that may have the latest writes. Those 
    store takes that one's place. So it does for a register that is still declared and no longer used.
 3. A holder is *written off* only if it is known to have lost its memory, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends.
+4. A holder of routes that were never committed is a *learner*. It may have the only copy of a lone owner's
+   writes. So it is a keeper until those have another, and a recovery asks it as it asks any earlier holder.
 
 The rest only foresees what the nodes will find. A generation gets an owner if that is expected to conclude
 all earlier ones. Otherwise its flows wait, as for any silent switch.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain
 
@@ -39,7 +41,8 @@ Keepers = Mapping[str, tuple[ReplicaSet, ...]]
 
 def replica_sets(situation: Situation, generation: Generation | None, register: str) -> list[ReplicaSet]:
     """List those who have held a register since it was last confirmed, the newest first, as they are now."""
-    return [_as_it_is_now(situation, register, each) for each in _as_stored(generation, register)]
+    newest_first = sorted(_as_stored(generation, register), key=lambda each: -each.generation)
+    return [_as_it_is_now(situation, register, each) for each in newest_first]
 
 
 def _as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
@@ -103,10 +106,15 @@ def _latest(
 ) -> Iterator[tuple[ReplicaSet, list[tuple[str, ...]]]]:
     """Yield the replica sets that may have the latest writes, each with the switches that are `needed`.
 
-    Cells of a set's own generation have all that the earlier sets had.
+    Cells of a set's own generation have all that the earlier sets had. Learners count only in a recovery.
     """
+    learners, is_a_recovery = [], False
     for replicas in replica_sets(situation, generation, register):
+        if replicas.is_a_learner:
+            learners += [replicas] if replicas.switches else []
+            continue
         either = _expected_to_conclude(situation, register, replicas)
+        is_a_recovery |= replicas.is_short and not either
         both: list[tuple[str, ...]] = [(each,) for each in _standings(situation, register, replicas)]
         begun = tuple(
             switch
@@ -115,8 +123,9 @@ def _latest(
         )
         if begun and (not either or begun == either or any(map(situation.up, begun))):
             yield replicas, [begun] if either else both
-            return
+            break
         yield replicas, [either] if either else both
+    yield from ((each, [each.switches]) for each in learners if is_a_recovery or each.is_awaited)
 
 
 def needed(situation: Situation, generation: Generation | None, register: str) -> list[tuple[str, ...]]:
@@ -137,6 +146,11 @@ def with_latest_writes(situation: Situation, generation: Generation, register: s
         ]
         switches += certain[:1] or replicas.switches
     return tuple(dict.fromkeys(switches))
+
+
+def earlier_holders(keepers: Sequence[ReplicaSet]) -> tuple[ReplicaSet, ...]:
+    """Return the keepers whose generations a new holder must conclude."""
+    return tuple(each for each in keepers if each.is_awaited)
 
 
 def keepers_of(state: State) -> dict[str, set[str]]:
@@ -196,9 +210,38 @@ def sources(situation: Situation, current: Generation | None, release: Release) 
 def keepers_for(situation: Situation, current: Generation | None, release: Release | None) -> Keepers:
     """Return the earlier holders of each of a release's registers, for the generation that is to follow."""
     return {
-        register.id: tuple(each for each in replica_sets(situation, current, register.id) if each.switches)
+        register.id: _to_keep(situation, current, register.id, replica_sets(situation, current, register.id))
         for register in (release.build.registers if release else ())
     }
+
+
+def _to_keep(
+    situation: Situation, current: Generation | None, register: str, sets: Sequence[ReplicaSet]
+) -> tuple[ReplicaSet, ...]:
+    """Leave out the sets with no holder left. Await the learners that a recovery needs."""
+    if any(each.is_a_learner for each in sets):
+        latest = [each for each, _ in _latest(situation, current, register)]
+        sets = [replace(each, is_awaited=True) if each in latest else each for each in sets]
+    return tuple(each for each in sets if each.switches)
+
+
+def abandon(state: State, pending: Generation) -> None:
+    """Remove a pending generation, and make learners of the holders that it would have added."""
+    del state.generations[pending.number]
+    if (current := state.current(pending.deployment)) is None:
+        return
+    keepers = dict(current.keepers)
+    for register, holders in pending.routing.holders.items():
+        known = current.routing.holders.get(register, ())
+        learners = [
+            ReplicaSet((each,), pending.number, is_a_learner=True, is_awaited=False)
+            for each in holders
+            if each not in known
+        ]
+        if learners and pending.keepers.get(register):
+            keepers[register] = (*learners, *keepers.get(register, ()))
+    if keepers != current.keepers:
+        state.generations[current.number] = replace(current, keepers=keepers)
 
 
 def usable_hosts(
@@ -232,7 +275,7 @@ def left_behind(situation: Situation, current: Generation | None, routing: Routi
 def is_outdated(situation: Situation, current: Generation | None, pending: Generation) -> bool:
     """Say whether a pending generation would do without a holder that is needed, or is back after all."""
     for register, told in pending.keepers.items():
-        expected = {(each.generation, switch) for each in told for switch in each.switches}
+        expected = {(each.generation, switch) for each in earlier_holders(told) for switch in each.switches}
         for replicas, _ in _latest(situation, current, register):
             if not all((replicas.generation, switch) in expected for switch in replicas.switches):
                 return True
@@ -352,12 +395,12 @@ def release_keepers(situation: Situation, current: Generation) -> None:
         kept = tuple(_as_it_is_now(situation, register, each) for each in stored)
         if kept != stored:
             _write_off(situation, current, [register])
-        kept = tuple(each for each in kept if each.switches)
+        kept = _to_keep(situation, current, register, kept)
         if register in unused:
             is_wanted = bool(kept)
         else:
             is_confirmed = _is_confirmed(situation, current, register)
-            is_wanted = not is_confirmed or _has_the_only_spare(current, register, kept)
+            is_wanted = not is_confirmed or _has_the_only_spare(situation, current, register, kept)
         if is_wanted:
             remaining[register] = kept
     if remaining != current.keepers:
@@ -379,10 +422,14 @@ def leave_to_the_store(situation: Situation, current: Generation, registers: Col
         situation.update_generation(current, keepers=keepers)
 
 
-def _has_the_only_spare(current: Generation, register: str, kept: Collection[ReplicaSet]) -> bool:
+def _has_the_only_spare(
+    situation: Situation, current: Generation, register: str, kept: Collection[ReplicaSet]
+) -> bool:
     """Say whether a keeper has the only copy that would outlast a crash of a register's owner."""
     if not _lacks_a_standby(current, register):
-        return False
+        standings = _standings(situation, register, next(_as_stored(current, register))).values()
+        is_alone = any(each.is_decisive for each in standings) and _is_the_tenants(register)
+        return is_alone and any(each.is_a_learner for each in kept)
     [owner] = current.routing.holders[register]
     return any(set(replicas.switches) - {owner} for replicas in kept)
 

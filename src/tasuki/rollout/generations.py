@@ -34,7 +34,7 @@ def advance(situation: Situation, deployment: Deployment) -> None:
         custody.release_keepers(situation, serving)
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
-            del state.generations[pending.number]
+            custody.abandon(state, pending)
         elif _is_ready(situation, pending) and not _is_catching_up(situation, deployment, pending):
             _commit(situation, deployment, pending)
             if deployment.run_state is RunState.CLOSING:

@@ -13,6 +13,7 @@ from tasuki.rollout import (
     buffering,
     clock,
     counters,
+    custody,
     drain_plan,
     generations,
     giving_up,
@@ -140,7 +141,7 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
     situation.update_node(name, boot=boot, pipeline=Pipeline(), blocked=())
     for generation in state.generations.on(name):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
-            del state.generations[generation.number]
+            custody.abandon(state, generation)
         elif name in generation.routing.copiers or name in situation.endpoints_of(generation):
             restarted = generation.restarted | {name} if before.boot else generation.restarted
             situation.update_generation(generation, invited=generation.invited - {name}, restarted=restarted)

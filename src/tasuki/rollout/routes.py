@@ -359,5 +359,5 @@ def _recall_switches(
 def install(state: State, generation: Generation) -> None:
     """Make a generation the pending one of its deployment."""
     if pending := state.pending(generation.deployment):
-        del state.generations[pending.number]
+        custody.abandon(state, pending)
     state.generations[generation.number] = generation

@@ -98,7 +98,7 @@ def _begin(given: Situation, author: str) -> State:
 
 def _call_off_pending_routes(state: State, deployment: Deployment) -> None:
     if pending := state.pending(deployment.id):
-        del state.generations[pending.number]
+        custody.abandon(state, pending)
 
 
 def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
