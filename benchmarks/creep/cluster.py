@@ -37,7 +37,7 @@ from tasuki.rollout import (
     intent,
     reconciler,
 )
-from tasuki.rollout.admission import place_job
+from tasuki.rollout.place_jobs import place_job
 
 SAVE_S = 0.009
 """What a commit to etcd takes."""

@@ -19,7 +19,7 @@ from tasuki.rollout import (
     State,
     intent,
 )
-from tasuki.rollout.admission import place_job
+from tasuki.rollout.place_jobs import place_job
 from tasuki.workload import clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import Weather, World

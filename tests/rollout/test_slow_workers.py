@@ -10,9 +10,9 @@ from tasuki.rollout import (
     Receipt,
     RouteBatch,
     SituationJob,
-    admission,
     candidates,
     focus,
+    place_jobs,
     reconciler,
 )
 from tasuki.rollout.route_orders import RouteOrders
@@ -169,7 +169,7 @@ def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has
     cluster = Scenario(fabric(links, "pqrs", from_rack="w", to_rack="e"), policy)
 
     def is_a_placement(job: object) -> bool:
-        return isinstance(job, SituationJob) and job.work.func is admission.find_placement
+        return isinstance(job, SituationJob) and job.work.func is place_jobs.find_placement
 
     def send(name: str) -> int:
         return cluster.send_version(name, cluster.build(name, "x", blocks=9, copies=1))
@@ -197,7 +197,7 @@ def test_a_favoured_placement_does_not_wait_behind_those_that_will_stand_back_fo
     placed = []
 
     def note(job: object) -> bool:
-        if isinstance(job, SituationJob) and job.work.func is admission.find_placement:
+        if isinstance(job, SituationJob) and job.work.func is place_jobs.find_placement:
             placed.append(job.work.args[1].name)
         return False
 

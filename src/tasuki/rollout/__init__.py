@@ -10,7 +10,7 @@ What runs the decisions
  5. `reconciler`   the state machine: an event goes in, and what to save, send, solve and answer comes out
 
 From a request to its acknowledgement
- 6. `admission`    check, split and place an edit  [tenancy, fairness, making_room, retries]
+ 6. `admission`    check an edit, and have it split (`fitting`) and placed (`placing`)  [tenancy, fairness]
  7. `intent`       the gate, and every other change of what is wanted
  8. `rehearsal`    can its rollout finish?  [walkthrough, schedule, candidates, rest]
 
@@ -27,7 +27,6 @@ software. `stopping` and `restoring` take a cluster down and up, through the sta
 
 from tasuki.rollout import custody, forecast, intent, reconciler, restoring, stopping, tenancy
 from tasuki.rollout.accounts import packet_counts
-from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.buffering import buffers_begun_packets
 from tasuki.rollout.clock import SteadyClock
 from tasuki.rollout.freshness import (
@@ -74,6 +73,7 @@ from tasuki.rollout.status import (
     maintenance_progress,
     waiting_for,
 )
+from tasuki.rollout.submissions import Caller, Proposal, Submission
 from tasuki.rollout.totals import add_cells, owner_of
 
 __all__ = [

@@ -9,11 +9,12 @@ from statistics import median_low
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, lacks_room
 from tasuki.rollout import early_routes, intent, rest, switches, tenancy
-from tasuki.rollout.admission import Admission, Move
+from tasuki.rollout.admission import Admission
 from tasuki.rollout.jobs import Compiled, Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.making_room import RoomPlan
 from tasuki.rollout.phases import phases_of
+from tasuki.rollout.place_jobs import Move
 from tasuki.rollout.situation import Memory, Situation
 from tasuki.rollout.state import Build, Deployment, Release, State
 from tasuki.rollout.upkeep import subject_of, wanted_moves
@@ -159,25 +160,25 @@ def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Proce
 
     def fit(compiled: Compiled) -> Procedure[State | Refusal]:
         deciding = partial(decide, compiled.build)
-        return admission.place(
+        return admission.placer.place(
             deployment.id, compiled.build.chain, deciding, move=move, dry=True, may_wait=False
         )
 
     outcome = yield from fit(whole := Compiled(old.build, {}))
     if isinstance(outcome, Refusal) and not move.successor:
-        outcome = yield from admission.fit_in_pieces(
+        outcome = yield from admission.fitter.fit_in_pieces(
             subject_of(draft.state, deployment, old), whole, fit, outcome
         )
     if isinstance(outcome, Refusal) and not move.successor:
         subject = subject_of(draft.state, deployment, old)
         plan = (
-            (yield from admission.room_maker(subject, decide).plan(old.build))
+            (yield from admission.fitter.room_maker(subject, decide).plan(old.build))
             if lacks_room(outcome)
             else None
         )
         if plan:
             return _suppose_room_made(draft, deployment, old, plan)
-        outcome = yield from admission.first_split_that_fits(subject, fit)
+        outcome = yield from admission.fitter.first_split_that_fits(subject, fit)
     if isinstance(outcome, Refusal):
         return outcome
     rest.suppose_moved(draft, deployment, old, outcome.releases[max(outcome.releases)])

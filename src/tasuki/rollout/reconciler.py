@@ -23,7 +23,7 @@ from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network, Routing
 from tasuki.rollout import accounts, forecast, planner, stopping
-from tasuki.rollout.admission import Admission, Submission
+from tasuki.rollout.admission import Admission
 from tasuki.rollout.configs import NodeConfigs, changed_nodes
 from tasuki.rollout.hardware import trial
 from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
@@ -33,6 +33,7 @@ from tasuki.rollout.route_orders import Order
 from tasuki.rollout.situation import Counted, Memory, Observed, Situation
 from tasuki.rollout.state import State
 from tasuki.rollout.step_timing import StepTiming
+from tasuki.rollout.submissions import Submission
 from tasuki.rollout.upkeep import Upkeep
 
 # What a client can ask for

@@ -7,7 +7,7 @@ Each move leaves fewer such failures than there were, so the moves come to an en
 from collections.abc import Hashable
 
 from tasuki.place import Outage, Placement, single_failures
-from tasuki.rollout.admission import Move, place_move
+from tasuki.rollout.place_jobs import Move, place_move
 from tasuki.rollout.room import charges_of
 from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.situation import Situation

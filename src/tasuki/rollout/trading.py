@@ -13,8 +13,8 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement, gate
 from tasuki.rollout import rehearsal, rest
-from tasuki.rollout.admission import Move, place_job
 from tasuki.rollout.occupancies import occupancy_on
+from tasuki.rollout.place_jobs import Move, place_job
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Release, State
 from tasuki.rollout.walkthrough import Obstacle

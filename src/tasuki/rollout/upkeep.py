@@ -14,15 +14,17 @@ from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room, single_failures
 from tasuki.rollout import crowding, intent, rest, spreading, trading
-from tasuki.rollout.admission import Admission, Move, Subject, find_placement, place_move
+from tasuki.rollout.admission import Admission
 from tasuki.rollout.budget import Budget, generations_to_reprogram
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
+from tasuki.rollout.place_jobs import Move, find_placement, place_move
 from tasuki.rollout.plans import plans_of, unsettled_deployments, users_of_releases
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import releases_by_host
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State, version_key
+from tasuki.rollout.submissions import Subject
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in so many."""
@@ -202,7 +204,7 @@ class Upkeep:
         if any(all(copy.switch in move.avoid for copy in copies) for copies in move.old.placement.copies):
             return None  # It would block the drain if it could not move, so it has the first choice.
         subject, whole = subject_of(self._now().state, deployment, move.old), Compiled(move.old.build, {})
-        carved = yield from self._admission.carve(subject, whole, spares_idle_switches=True)
+        carved = yield from self._admission.fitter.carve(subject, whole, spares_idle_switches=True)
         if carved is None:
             return None
         outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, carved, may_wait=False)
@@ -248,14 +250,16 @@ class Upkeep:
         self._first_refusals[deployment.id] = refusal
         try:
             subject = subject_of(self._now().state, deployment, old)
-            carved = yield from self._admission.fit_in_pieces(subject, Compiled(old.build, {}), fit, refusal)
+            carved = yield from self._admission.fitter.fit_in_pieces(
+                subject, Compiled(old.build, {}), fit, refusal
+            )
             if isinstance(carved, State):
                 return carved
             if lacks_room(refusal) and (
                 state := (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
             ):
                 return state
-            outcome = yield from self._admission.first_split_that_fits(subject, fit)
+            outcome = yield from self._admission.fitter.first_split_that_fits(subject, fit)
         finally:
             del self._first_refusals[deployment.id]
         earlier = self._insisted.get(deployment.id)
@@ -268,7 +272,7 @@ class Upkeep:
             return intent.rearrange(situation, old, build, placement, why)
 
         return (
-            yield from self._admission.make_room(
+            yield from self._admission.fitter.make_room(
                 subject_of(self._now().state, deployment, old), decide, [old.build]
             )
         )
@@ -294,7 +298,11 @@ class Upkeep:
         if new.blobs:
             yield ForBlobs(new.blobs)
         chain = new.build.chain
-        return (yield from self._admission.place(deployment.id, chain, decide, move=move, may_wait=may_wait))
+        return (
+            yield from self._admission.placer.place(
+                deployment.id, chain, decide, move=move, may_wait=may_wait
+            )
+        )
 
     # Splits of an earlier compiler
 
@@ -318,7 +326,7 @@ class Upkeep:
         # It counts as failed until it has succeeded, so that an error is not repeated at once.
         self._splits_again[deployment.id] = _Failures(earlier.count + 1, situation.now_s)
         fit = partial(self._rearrange, deployment, Move(old, situation.switches_to_avoid()), _MENDED)
-        outcome = yield from self._admission.first_split_that_fits(
+        outcome = yield from self._admission.fitter.first_split_that_fits(
             subject_of(situation.state, deployment, old), fit
         )
         if isinstance(outcome, Refusal):
@@ -329,7 +337,7 @@ class Upkeep:
     # Better splits
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
-        are_edits_splitting = self._admission.compiling > len(self._improving)
+        are_edits_splitting = self._admission.fitter.compiling > len(self._improving)
         if len(self._improving) >= self._most_searches or are_edits_splitting or situation.state.maintenance:
             return None
         if not self._improving_budget.allows(situation.now_s):
@@ -342,8 +350,8 @@ class Upkeep:
         seed = self._searches.begin(deployment.id, old.build.split, situation.now_s)
         limits = first_limits(situation.network, old.chain.service)
         subject = subject_of(self._now().state, deployment, old)
-        job = self._admission.compile_job(subject, limits, situation.policy.improve_search_s)
-        compiled = yield from self._admission.compile(replace(job, improve=True, seed=seed), None)
+        job = self._admission.fitter.compile_job(subject, limits, situation.policy.improve_search_s)
+        compiled = yield from self._admission.fitter.compile(replace(job, improve=True, seed=seed), None)
         if isinstance(compiled, Refusal):
             return
         new, mtu_bytes = compiled.build.chain, situation.fabric.mtu_bytes
@@ -404,7 +412,9 @@ class Upkeep:
         name, old = sparse.deployment.id, sparse.release
         move = Move(old, self._now().switches_to_avoid() | sparse.switches)
         whole, subject = Compiled(old.build, {}), subject_of(self._now().state, sparse.deployment, old)
-        carving = self._admission.carve(subject, whole, spares_idle_switches=True, leaving=sparse.switches)
+        carving = self._admission.fitter.carve(
+            subject, whole, spares_idle_switches=True, leaving=sparse.switches
+        )
         new = (yield from carving) or whole
         if intent.lowers_the_mtu(old, new.build, self._now().fabric.mtu_bytes):
             return

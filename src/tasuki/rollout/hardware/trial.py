@@ -19,7 +19,7 @@ from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import View
 from tasuki.rollout import forecast, intent, rehearsal, rest
-from tasuki.rollout.admission import Admission, Move
+from tasuki.rollout.admission import Admission
 from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.hardware.records import RETIREMENT
@@ -37,6 +37,7 @@ from tasuki.rollout.jobs import (
     until,
 )
 from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.place_jobs import Move
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of
 from tasuki.rollout.route_jobs import RouteJob
@@ -122,7 +123,7 @@ def _try_once(
     while unsplit := {name: limits for name, limits in verdict.to_split.items() if name not in builds}:
         for name, limits in unsplit.items():
             deployment = needed.deployments[name]
-            compiled = yield from admission.split_again(None, deployment, limits)
+            compiled = yield from admission.fitter.split_again(None, deployment, limits)
             builds[name] = (
                 compiled.build if isinstance(compiled, Compiled) else needed.target(deployment).build
             )
@@ -196,7 +197,7 @@ def _for_a_worker(situation: Situation) -> State:
 
 
 def _with_split(admission: Admission, splits: _Splits, job: CompileJob) -> Procedure[_Splits]:
-    split = yield from admission.compile(job, None)
+    split = yield from admission.fitter.compile(job, None)
     return (*splits, (job, replace(split, blobs={}) if isinstance(split, Compiled) else split))
 
 
@@ -388,7 +389,7 @@ def _place(draft: Situation, deployment: Deployment, move: Move, build: Build | 
     def decide(situation: Situation, placement: Placement) -> State | Refusal:
         return intent.rearrange(situation, move.old, build, placement, "")
 
-    placing = Admission(lambda: draft, 1).place(
+    placing = Admission(lambda: draft, 1).placer.place(
         deployment.id, build.chain, decide, move=move, dry=True, may_wait=False
     )
     outcome = run_here(placing, draft.network)
