@@ -14,6 +14,7 @@ import msgspec
 from tasuki.control import ledger
 from tasuki.control.builds import catalog_of
 from tasuki.control.old_cells import note_presets
+from tasuki.control.old_key_changes import follow_waiting_keys
 from tasuki.control.pacing import in_steps
 from tasuki.control.request import read_request
 from tasuki.entries import Catalog, CheckedUpdate, Contents, Kind, Space, TableEntry, Transaction, View
@@ -68,8 +69,11 @@ async def conversion(term: Term, stored: Mapping[str, bytes]) -> dict[str, bytes
                 await converter.complete_catalog(deployment, release)
         await converter.convert_versions(deployment)
         await note_presets(term, converter.state, deployment)
+        written = logs.get(deployment.id, log.Stored())
         with contextlib.suppress(*_UNREADABLE):
-            await converter.mend_keys(deployment, logs.get(deployment.id, log.Stored()))
+            converter.changes |= await follow_waiting_keys(term, converter.state, deployment, written)
+        with contextlib.suppress(*_UNREADABLE):
+            await converter.mend_keys(deployment, written)
     return ledger.changes(before, converter.state) | converter.changes
 
 
