@@ -112,6 +112,15 @@ def may_be_buffering(situation: Situation, deployment: str) -> bool:
     return False
 
 
+def may_await_cells(situation: Situation, deployment: str) -> bool:
+    """Say whether a register's owner has yet to get its cells, and holds the packets that come meanwhile."""
+    for generation in situation.state.generations_of(deployment):
+        release = situation.state.release(generation.release)
+        if release and any(_owners_without_cells(situation, generation, release)):
+            return True
+    return False
+
+
 def buffers_begun_packets(situation: Situation, generations: Iterable[Generation]) -> bool:
     """Say whether switches buffer packets that may have met some entries, other than for silent switches."""
     for generation in generations:

@@ -185,6 +185,24 @@ def held_for_silent_holders(situation: Situation, switch: str) -> tuple[Reason, 
     return ()
 
 
+def held_for_want_of_an_owner(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch cannot be emptied, if it keeps a register that has long had no copy to run on.
+
+    Some other switch must be loaded with that copy first, and must not wait for this one's drain.
+    """
+    state, long_ago_s = situation.state, situation.now_s - situation.policy.short_absence_s
+    for register, replicas in _all_kept(state):
+        if switch not in _members(replicas) or _is_lost(situation, switch, register, replicas.generation):
+            continue
+        newest = state.generations_of(owner_of(register))[-1]
+        release = state.release(newest.release)
+        is_ownerless = release and register in _registers(release) and register not in newest.routing.holders
+        if is_ownerless and newest.created_s < long_ago_s:
+            message = f"No other switch can take over the register {register} from {switch} yet."
+            return (Reason("registers", message, subjects=(register,)),)
+    return ()
+
+
 def _members(replicas: ReplicaSet) -> tuple[str, ...]:
     return (*replicas.switches, replicas.arbiter) if replicas.arbiter else replicas.switches
 

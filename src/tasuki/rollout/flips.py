@@ -76,10 +76,16 @@ def can_wait_for_an_outage(situation: Situation, deployment: Deployment) -> bool
 
 
 def would_abandon_packets(situation: Situation, deployment: Deployment, coming: Release | None) -> bool:
-    """Say whether a flip must wait for a repair, since only the build that began a packet can resume it."""
+    """Say whether a flip must wait, since only the build that began a packet can resume it.
+
+    Packets may need resuming after a failure, and during any hand-over of a register, which may yet break.
+    """
     serving = situation.state.release(deployment.serving)
     differs = serving is not None and coming is not None and serving.build != coming.build
-    return differs and buffering.may_be_buffering(situation, deployment.id)
+    return differs and (
+        buffering.may_be_buffering(situation, deployment.id)
+        or buffering.may_await_cells(situation, deployment.id)
+    )
 
 
 def awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release) -> bool:

@@ -149,7 +149,11 @@ def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
 
 def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:
     """Say why a switch in reach would not become empty, however long it drained."""
-    return held_by_failing_writes(situation, switch) or custody.held_for_silent_holders(situation, switch)
+    return (
+        held_by_failing_writes(situation, switch)
+        or custody.held_for_silent_holders(situation, switch)
+        or custody.held_for_want_of_an_owner(situation, switch)
+    )
 
 
 def held_by_failing_writes(situation: Situation, switch: str) -> tuple[Reason, ...]:
