@@ -38,7 +38,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.phases import phases_of
-from tasuki.rollout.upkeep import mean_hops
+from tasuki.rollout.shortening import mean_hops
 
 SLOWEST_SHOWN = 5
 

@@ -20,7 +20,7 @@ from benchmarks.creep.splits import Turn, history
 from tasuki.emulator.traffic import read_versions
 from tasuki.fabric import Fabric, load_fabric
 from tasuki.rollout import Build, intent
-from tasuki.rollout.upkeep import mean_hops
+from tasuki.rollout.shortening import mean_hops
 
 GAP_S = 3.0
 OUTAGE_S = 10.0

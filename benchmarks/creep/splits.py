@@ -12,7 +12,7 @@ from tasuki.emulator.traffic import Version
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, first_limits
 from tasuki.rollout import DEFAULT_POLICY, Build, Compiled, CompileJob
-from tasuki.rollout.upkeep import gain
+from tasuki.rollout.searches import gain
 
 
 @dataclass(frozen=True, slots=True)

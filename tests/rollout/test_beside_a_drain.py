@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from tasuki.rollout import AdminState, intent, switches
+from tasuki.rollout import AdminState, claims, intent
 from tasuki.rollout.jobs import run_here
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
@@ -35,5 +35,5 @@ def test_a_detour_for_maintenance_does_not_inherit_a_loan():
     draft = replace(situation, state=asked).draft()
     lender = frozenset([cluster.deployment("b").target])
     draft.update_generation(draft.state.current("a"), borrows_from=lender)
-    claimed = run_here(switches.claim(draft), cluster.network)
+    claimed = run_here(claims.claim(draft), cluster.network)
     assert claimed.in_service("m")

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, State, intent, occupancy, switches
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, State, garbage, intent, occupancy
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import World
@@ -86,7 +86,7 @@ def collects_in_a_storm(monkeypatch, seed: int) -> bool:
         asked = world.fabric.switches if among is None else among
         return frozenset(s for s in asked if state.node(s).pipeline.number < newest) - hosts
 
-    monkeypatch.setattr(switches, "stale_switches", idle)
+    monkeypatch.setattr(garbage, "stale_switches", idle)
     world.run()
     return any("is being emptied" in line for line in lines)
 

@@ -2,7 +2,7 @@
 
 from tasuki.place import place
 from tasuki.rollout import DEFAULT_POLICY, Release, intent, occupancy
-from tasuki.rollout.upkeep import mean_hops, release_at_rest, shortening
+from tasuki.rollout.shortening import mean_hops, release_at_rest, shortening
 from tests.rollout.scenario import Scenario, small_clos
 
 

@@ -16,7 +16,7 @@ From a request to its acknowledgement
 
 From there until it is live
  9. `planner`      one step, which calls the next three
-10. `switches`     drain and reprogram  [drain_plan]
+10. `claims`       drain and reprogram  [switches, detours, necessities, recalls, garbage, drain_plan]
 11. `routes`       who needs new routes, and which  [buffering, links]
 12. `generations`  install, commit and close them  [configs, custody, losses, accounts, counters, totals]
 

@@ -6,7 +6,7 @@ cross them detour. So each deployment gets one generation, and the claim at the 
 
 This grants nothing. To all other code those routes are passing detours round switches that are in service.
 So no failure beside them is final, and the plan is given up as soon as anything is obstructed: the detours
-then end, and `switches.py` claims the switches as if there had been no plan.
+then end, and `claims.py` claims the switches as if there had been no plan.
 """
 
 from collections.abc import Iterator

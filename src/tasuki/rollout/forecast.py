@@ -8,16 +8,19 @@ from statistics import median_low
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, lacks_room
-from tasuki.rollout import early_routes, intent, rest, switches, tenancy
+from tasuki.rollout import early_routes, intent, rest, tenancy
 from tasuki.rollout.admission import Admission
+from tasuki.rollout.claims import claim
 from tasuki.rollout.jobs import Compiled, Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.making_room import RoomPlan
+from tasuki.rollout.necessities import needs_by_switch
 from tasuki.rollout.phases import phases_of
 from tasuki.rollout.place_jobs import Move
 from tasuki.rollout.situation import Memory, Situation
 from tasuki.rollout.state import Build, Deployment, Release, State
-from tasuki.rollout.upkeep import subject_of, wanted_moves
+from tasuki.rollout.upkeep import subject_of
+from tasuki.rollout.wanted_moves import wanted_moves
 
 _USUAL_GENERATION_S = 0.15
 """How long it takes to install a generation and flip to it, until some edit has been timed."""
@@ -90,7 +93,7 @@ def _time_to_load_s(situation: Situation, switch: str, generation_s: float) -> f
 
 def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
     """Group switches so that no wave takes all copies of a segment, or all switches of an endpoint in use."""
-    needs = switches.needs_by_switch(situation, waiting)
+    needs = needs_by_switch(situation, waiting)
     while waiting:
         wave = {waiting[0]}
         for switch in waiting:
@@ -115,7 +118,7 @@ def forecast_drain(
 ) -> Procedure[DrainForecast]:
     """Move the copies and claim the switches, with the real placer, rehearsal and planner."""
     draft, moved, stuck = yield from suppose_vacated(present, name, names, allow_drops=allow_drops)
-    state = (yield from switches.claim(draft)).state
+    state = (yield from claim(draft)).state
     drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
     stranded = {}
     for deployment in state.deployments.values():

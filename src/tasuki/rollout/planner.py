@@ -24,8 +24,8 @@ from tasuki.rollout import (
     settlement,
     stopping,
     switches,
-    upkeep,
 )
+from tasuki.rollout.claims import Claims, claim, is_a_drain_overdue
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts
 from tasuki.rollout.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.indexed import differences, mapped
@@ -37,8 +37,8 @@ from tasuki.rollout.routes import Need
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, Stage, State, link_ends
-from tasuki.rollout.switches import Claims
 from tasuki.rollout.walkthrough import unfinished
+from tasuki.rollout.wanted_moves import forget_what_is_unstuck
 
 
 def step(given: Situation) -> Procedure[State]:
@@ -62,7 +62,7 @@ def step(given: Situation) -> Procedure[State]:
     # A repair may need a switch that is empty, and cannot recall one that is being loaded or is granted.
     has_failures = bool(situation.observed.down or situation.observed.troubled)
     switches.advance(situation, may_take=not has_failures)
-    upkeep.forget_what_is_unstuck(situation)
+    forget_what_is_unstuck(situation)
     drain_plan.advance(situation)
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
@@ -100,7 +100,7 @@ def _roll_out(situation: Situation, *, has_news: bool, has_laid_repairs: bool) -
     else:
         claims = Claims.ALL if _may_wait(situation, has_news=has_news) else Claims.QUICK
     if not has_laid_repairs or not gives_way:
-        situation = yield from switches.claim(situation, claims)
+        situation = yield from claim(situation, claims)
         switches.advance(situation)
     yield from routes.renew(situation, _needs_with_routes_at_hand(situation, only_flips=gives_way))
     if claims is Claims.ALL:
@@ -255,7 +255,7 @@ def _gives_way(situation: Situation, *, has_laid_repairs: bool) -> bool:
         memory.giving_way_since_s = situation.now_s
     # Each new leader begins that wait afresh, and may not last for as long.
     policy = situation.policy
-    wait_s = policy.retry_drain_s if switches.is_a_drain_overdue(situation) else policy.right_of_way_s
+    wait_s = policy.retry_drain_s if is_a_drain_overdue(situation) else policy.right_of_way_s
     return has_laid_repairs or situation.now_s < memory.giving_way_since_s + wait_s
 
 

@@ -128,7 +128,7 @@ def until_free(
 
 
 class RightOfWay:
-    """The line of edits and moves that are known to fit at rest. That of switches is in `switches.py`."""
+    """The line of edits and moves that are known to fit at rest. That of switches is in `claims.py`."""
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now

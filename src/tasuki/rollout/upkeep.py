@@ -5,29 +5,36 @@ Each is a new release of the version that is there, and is placed and rehearsed 
 
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Collection, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
-from statistics import fmean
 
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Chain, Placement, first_limits, lacks_room, single_failures
-from tasuki.rollout import crowding, intent, rest, spreading, trading
+from tasuki.place import Placement, first_limits, lacks_room
+from tasuki.rollout import crowding, intent, spreading, trading
 from tasuki.rollout.admission import Admission
 from tasuki.rollout.budget import Budget, generations_to_reprogram
-from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.place_jobs import Move, find_placement, place_move
-from tasuki.rollout.plans import plans_of, unsettled_deployments, users_of_releases
-from tasuki.rollout.policy import Policy
-from tasuki.rollout.room import releases_by_host
+from tasuki.rollout.searches import Searches, gain
+from tasuki.rollout.shortening import is_less_safe, release_at_rest, shortening
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State, version_key
 from tasuki.rollout.submissions import Subject
+from tasuki.rollout.wanted_moves import (
+    down_switches,
+    facts_of_a_move,
+    may_try_moving,
+    move_ahead_of_target,
+    stuck_if_it_fails,
+    wanted_moves,
+)
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in so many."""
+
+
 _MENDED = "It is split again, since the compiler has been mended."
 
 
@@ -53,6 +60,8 @@ class _Insisted:
 
 
 _WHY_IT_MOVES = "It moves off switches or links that are dead, blocked, retired or under maintenance."
+
+
 _STILL_SEEKING = Refusal((Reason("rollout", "No other placement has been found yet. The search goes on."),))
 
 
@@ -90,7 +99,7 @@ class Upkeep:
         for name, move in moves.items():
             if name in self._moving:
                 continue
-            if _may_try_moving(situation, name, move) or self._may_insist_again(situation, name, move):
+            if may_try_moving(situation, name, move) or self._may_insist_again(situation, name, move):
                 self._moving.add(name)
                 yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
         yield from self._report_overdue(situation, moves)
@@ -131,7 +140,7 @@ class Upkeep:
         earlier, self._awaited_since_s = self._awaited_since_s, {}
         for name, move in moves.items():
             deployment, since_s = state.deployments[name], earlier.get(name, situation.now_s)
-            release = _stuck_if_it_fails(state, deployment, move)
+            release = stuck_if_it_fails(state, deployment, move)
             if deployment.is_stuck_on(release):
                 continue
             if situation.now_s > since_s + patience_s:
@@ -144,9 +153,9 @@ class Upkeep:
         situation = self._now()
         setbacks = situation.memory.moves
         # It counts as failed until it has succeeded, so that an error is not repeated at once.
-        setback = situation.setback(setbacks.get(deployment.id), _facts(situation, move), ())
+        setback = situation.setback(setbacks.get(deployment.id), facts_of_a_move(situation, move), ())
         setbacks[deployment.id] = setback
-        stuck_on = _stuck_if_it_fails(situation.state, deployment, move)
+        stuck_on = stuck_if_it_fails(situation.state, deployment, move)
         try:
             outcome = yield from self._try_moving(deployment, move)
         except ConflictError:
@@ -188,7 +197,7 @@ class Upkeep:
             outcome = (yield from self._trade_places(deployment, move)) or outcome
 
         latest = self._now().state.deployments.get(deployment.id)
-        ahead = _move_ahead_of_target(self._now(), latest) if latest and not move.successor else None
+        ahead = move_ahead_of_target(self._now(), latest) if latest and not move.successor else None
         if isinstance(outcome, Refusal) and ahead:
             moved = yield from self._rearrange(
                 deployment, ahead, _WHY_IT_MOVES, Compiled(ahead.old.build, {})
@@ -394,7 +403,7 @@ class Upkeep:
 
     def _spread(self, name: str, old: Release) -> Procedure[None]:
         situation = self._now()
-        move = Move(old, situation.switches_to_avoid() | _down(situation), loosely=True)
+        move = Move(old, situation.switches_to_avoid() | down_switches(situation), loosely=True)
         if found := (yield from in_worker(situation, partial(spreading.find_safer, name, move))):
             new, why = found
             decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
@@ -420,7 +429,7 @@ class Upkeep:
             return
         arguments = name, new.build.chain, move, crowding.idle_switches(self._now()), 0, None
         placement = yield from in_worker(self._now(), partial(find_placement, *arguments))
-        if isinstance(placement, Refusal) or _is_less_safe(old, placement):
+        if isinstance(placement, Refusal) or is_less_safe(old, placement):
             return
         if new.blobs:
             yield ForBlobs(new.blobs)
@@ -501,292 +510,3 @@ def _report_stuck(release: Release, refusal: Refusal) -> Procedure[None]:
 def _refusal_for(error: Exception) -> Refusal:
     why = str(error) if isinstance(error, TasukiError) else "The leader's log has the details."
     return Refusal((Reason("internal", f"It could not be placed again. {why}"),))
-
-
-# Which releases must move
-
-
-def wanted_moves(situation: Situation) -> dict[str, Move]:
-    """Give the move of each deployment that ought to be placed again, even if that has failed before.
-
-    Those that are dropping packets come first.
-    """
-    state = situation.state
-    avoid = situation.switches_to_avoid()
-    if (
-        situation.memory.routes
-        or state.nodes.blocked
-        or misfits(situation)
-        or (avoid and situation.memory.drains)
-    ):
-        suspects = list(state.deployments.values())
-    else:
-        suspects = _with_copies_on(state, avoid)
-    moves = {}
-    for deployment in sorted(suspects, key=partial(_is_whole, state)):
-        if move := next(_moves_of(situation, deployment, avoid), None):
-            moves[deployment.id] = move
-    return moves
-
-
-def _with_copies_on(state: State, switches: frozenset[str]) -> list[Deployment]:
-    if not switches:
-        return []
-    by_host, users = releases_by_host(state.releases), users_of_releases(plans_of(state))
-    names = {
-        name for switch in switches for serial in by_host.get(switch, ()) for name in users.get(serial, ())
-    }
-    return [
-        state.deployments[name] for name in filter(names.__contains__, state.deployments if names else ())
-    ]
-
-
-def forget_what_is_unstuck(situation: Situation) -> None:
-    """Withdraw the report that a release cannot move, once it no longer has to."""
-    state = situation.state
-    for deployment in [each for each in unsettled_deployments(state) if each.stuck]:
-        goes_first = deployment.serving is not None and not deployment.paused
-        if goes_first and deployment.stuck_release == deployment.interim:
-            # It went ahead of the target only to get there sooner, and must not hold that back for good.
-            situation.update_deployment(deployment, interim=None, stuck=(), stuck_release=None)
-            continue
-        moves = _moves_of(situation, deployment, situation.switches_to_avoid())
-        if not any(deployment.is_stuck_on(_stuck_if_it_fails(state, deployment, move)) for move in moves):
-            situation.update_deployment(deployment, stuck=(), stuck_release=None)
-
-
-def _stuck_if_it_fails(state: State, deployment: Deployment, move: Move) -> Release:
-    """Return the release on which a move's failure is reported. Drains wait for the next one only."""
-    return move.successor if move.successor and not state.is_held(deployment) else move.old
-
-
-def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> Iterator[Move]:
-    """Yield its moves, the most urgent first. A target that a pause holds back moves last."""
-    state = situation.state
-    coming, target = state.next_release(deployment), state.release(deployment.target)
-    movable: list[tuple[Release, Release | None]] = []
-    if coming and coming is not target:
-        movable.append((coming, target))
-    if target and deployment.interim in (None, deployment.serving):
-        movable.append((target, None))
-    in_the_way = misfits(situation)
-    for old, successor in movable:
-        unusable = (old.switches & avoid) | _long_blocked(situation, old)
-        if old is coming:
-            afresh = _cannot_flip(situation, deployment, old)
-        else:
-            afresh = _holds_up_a_drain(situation, deployment, old)
-        if in_the_way.of(old):
-            unusable |= in_the_way.full_switches
-        if unusable or afresh or in_the_way.of(old):
-            yield Move(old, avoid | unusable | _down(situation), successor, afresh=afresh)
-    if _is_stalled(situation, deployment) and (ahead := _move_ahead_of_target(situation, deployment)):
-        yield ahead
-
-
-def _down(situation: Situation) -> set[str]:
-    """Return the switches that a release leaves if it moves anyway: news of a failure takes seconds."""
-    return situation.observed.down.keys() & situation.fabric.switches.keys()
-
-
-def _move_ahead_of_target(situation: Situation, deployment: Deployment) -> Move | None:
-    """Return the move of the release that serves, if it must leave switches and is waiting for a flip."""
-    state = situation.state
-    serving, target = state.release(deployment.serving), state.release(deployment.target)
-    if serving is None or target in (None, serving) or state.is_held(deployment):
-        return None
-    if not intent.must_leave(situation, deployment):
-        return None
-    return Move(serving, situation.switches_to_avoid() | _down(situation), target)
-
-
-def _is_stalled(situation: Situation, deployment: Deployment) -> bool:
-    """Say whether the target cannot be counted on to take over soon."""
-    state, policy = situation.state, situation.policy
-    serving, target = state.release(deployment.serving), state.release(deployment.target)
-    if serving is None or target is None or target is serving:
-        return False
-    if target.version - serving.version >= policy.most_versions_behind:
-        return True
-    setback = situation.memory.routes.get(deployment.id)
-    if setback and situation.now_s > max(setback.first_s, target.created_s) + policy.move_after_s:
-        return True
-    return target.version != serving.version and situation.now_s > target.created_s + policy.stalled_after_s
-
-
-def _long_blocked(situation: Situation, release: Release) -> set[str]:
-    """Return the switches that lack one of its copies, and have long been impossible to drain."""
-    switches = set()
-    for segment, copy in release.copies() if situation.state.nodes.blocked else ():
-        node = situation.state.node(copy.switch)
-        is_overdue = node.blocked and situation.now_s > node.blocked_s + situation.policy.move_after_s
-        if is_overdue and segment.id not in situation.loaded(copy.switch):
-            switches.add(copy.switch)
-    return switches
-
-
-def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) -> bool:
-    """Say whether its copies have long been ready, and the routes to them would do harm.
-
-    A target may wait for a rack that is down. A move ahead of it may not: drains and edits wait for that.
-    """
-    setback = situation.memory.routes.get(deployment.id)
-    if setback is None or coming.serial == deployment.serving:
-        return False
-    has_its_endpoints = all(situation.up(port.endpoint) for port in coming.chain.service.ports)
-    if not has_its_endpoints and coming.serial == deployment.target:
-        return False
-    if deployment.id in rest.flips_awaiting_rest(situation):
-        return False
-    return situation.now_s > max(setback.first_s, coming.created_s) + situation.policy.move_after_s
-
-
-def _holds_up_a_drain(situation: Situation, deployment: Deployment, held: Release) -> bool:
-    """Say whether a drain has been found to leave a paused release, where it is now, unable to go live."""
-    for switch in situation.state.under_maintenance():
-        setback = situation.memory.drains.get(switch)
-        if setback and setback.last_s > held.created_s:
-            for reason in setback.reasons:
-                if reason.code in ("rollout", "paused") and reason.subjects == (deployment.name,):
-                    return True
-    return False
-
-
-def _is_whole(state: State, deployment: Deployment) -> bool:
-    current = state.current(deployment.id)
-    return current is None or not current.routing.stranded
-
-
-def _may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
-    earlier = situation.memory.moves.get(deployment)
-    if earlier is None:
-        return True
-    owner = situation.state.deployments[deployment]
-    is_stuck = owner.is_stuck_on(_stuck_if_it_fails(situation.state, owner, move))
-    policy = situation.policy
-    if not is_stuck:
-        # The last attempt lost a race, or was for another release or request.
-        return not earlier.last_s <= situation.now_s < earlier.last_s + policy.tick_s
-    return situation.may_retry(earlier, _facts(situation, move), after_s=policy.retry_move_s)
-
-
-def _facts(situation: Situation, move: Move) -> Hashable:
-    return situation.facts(), move.avoid
-
-
-# Which splits are searched again
-
-
-@dataclass(frozen=True, slots=True)
-class _Record:
-    """A deployment's last search began at `began_s`. It was one of `of_split` that started from `split`."""
-
-    began_s: float
-    split: str = ""
-    of_split: int = 0
-    in_all: int = 0
-
-
-class Searches:
-    """Whose split the background search looks at next. A new leader searches everything again."""
-
-    def __init__(self, now_s: float, policy: Policy) -> None:
-        self._policy = policy
-        self._never = _Record(now_s)
-        self._records: dict[str, _Record] = {}
-        self._mtu_bytes = 0
-
-    def follow_mtu(self, mtu_bytes: int) -> None:
-        """Search everything again once the MTU has risen, since some splits take no jumbo frames."""
-        if mtu_bytes > self._mtu_bytes:
-            self._records = {name: replace(record, of_split=0) for name, record in self._records.items()}
-        self._mtu_bytes = mtu_bytes
-
-    def next_due(
-        self, state: State, now_s: float, *, under_way: Collection[str]
-    ) -> tuple[Deployment, Release] | None:
-        """Choose new splits first, by bytes times waiting, so that a stream of edits starves no deployment.
-
-        A second look gains less, and is taken only while no other search runs.
-        """
-        self._records = {name: record for name, record in self._records.items() if name in state.deployments}
-        most_searches = 1 if under_way else self._policy.searches_of_a_split
-        best, best_urgency = None, (0, 0.0)
-        for deployment in state.deployments.values():
-            release = state.release(deployment.target)
-            if release is None or deployment.serving != deployment.target or deployment.paused:
-                continue
-            if now_s <= release.created_s + self._policy.improve_after_s or len(release.chain.segments) == 1:
-                continue
-            searches = self._count(deployment.id, release.build.split)
-            if deployment.id in under_way or searches >= most_searches:
-                continue
-            waited_s = now_s - self._records.get(deployment.id, self._never).began_s
-            urgency = -searches, release.chain.metadata_bytes * waited_s
-            if best is None or urgency > best_urgency:
-                best, best_urgency = (deployment, release), urgency
-        return best
-
-    def begin(self, deployment: str, split: str, now_s: float) -> int:
-        """Note a search, and return a seed that this deployment has not had. Edits have 0."""
-        seed = self._records.get(deployment, self._never).in_all + 1
-        self._records[deployment] = _Record(now_s, split, self._count(deployment, split) + 1, seed)
-        return seed
-
-    def take_back(self, deployment: str) -> None:
-        """Have a search repeated that had gained, and that an edit overtook."""
-        if record := self._records.get(deployment):
-            self._records[deployment] = replace(record, of_split=0, in_all=record.in_all - 1)
-
-    def _count(self, deployment: str, split: str) -> int:
-        record = self._records.get(deployment, self._never)
-        return record.of_split if record.split == split else 0
-
-
-def gain(old: Chain, new: Chain, policy: Policy) -> str | None:
-    """Say why a new chain is worth a rollout, if it is."""
-    if new.metadata_bytes <= old.metadata_bytes * (1 - policy.worthwhile_bytes_share):
-        return f"A better split adds {new.metadata_bytes} bytes instead of {old.metadata_bytes}."
-    is_shorter = len(new.segments) < len(old.segments) * (1 - policy.worthwhile_segments_share)
-    if is_shorter and new.metadata_bytes <= old.metadata_bytes:
-        return f"A better split has {len(new.segments)} segments instead of {len(old.segments)}."
-    return None
-
-
-# Which routes are shortened. Edits and repairs lengthen them, a segment at a time.
-
-
-def release_at_rest(situation: Situation, name: str) -> Release | None:
-    """Return a deployment's release, if its tenant has left it alone and no switch is coming or going."""
-    state = situation.state
-    deployment = state.deployments.get(name)
-    if deployment is None or deployment.paused or deployment.serving != deployment.target:
-        return None
-    release = state.release(deployment.target)
-    if release is None or state.maintenance or situation.reprogramming():
-        return None
-    return release if situation.now_s > release.created_s + situation.policy.shorten_after_s else None
-
-
-def mean_hops(chain: Chain, placement: Placement) -> float:
-    """Return the number of switches that a packet visits, on average over the deployment's traffic."""
-    pps = {(demand.from_port, demand.to_port): demand.pps for demand in chain.service.demand}
-    weights = [route.share * pps.get((route.from_port, route.to_port), 0) for route in placement.routes]
-    return fmean([len(route.path) for route in placement.routes], weights) if any(weights) else 0.0
-
-
-def _is_less_safe(old: Release, new: Placement) -> bool:
-    """Say whether a move would cost a backup, or a copy meanwhile."""
-    evicts = any(copy.evicts or copy.late for copies in new.copies for copy in copies)
-    has_new_flaws = {w.code for w in new.warnings} - {w.code for w in old.placement.warnings}
-    has_new_flaws |= single_failures(new.warnings) - single_failures(old.placement.warnings)
-    return evicts or bool(has_new_flaws)
-
-
-def shortening(old: Release, new: Placement, policy: Policy) -> str | None:
-    """Say why a new placement is worth a rollout, if it is. It may cost no backup, and no copy meanwhile."""
-    before, after = mean_hops(old.chain, old.placement), mean_hops(old.chain, new)
-    worthwhile_hops = max(policy.worthwhile_hops, policy.worthwhile_hops_share * before)
-    if _is_less_safe(old, new) or before - after < worthwhile_hops:
-        return None
-    return f"Copies move, so that routes take {after:.1f} hops instead of {before:.1f}."

@@ -44,8 +44,8 @@ from tasuki.rollout.route_jobs import RouteJob
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State, Tallies
 from tasuki.rollout.tenancy import OPERATOR
-from tasuki.rollout.upkeep import wanted_moves
 from tasuki.rollout.walkthrough import Walkthrough, unfinished
+from tasuki.rollout.wanted_moves import wanted_moves
 from tasuki.split import Limits
 
 _MOST_TRIALS = 4
