@@ -1,0 +1,117 @@
+"""Random histories of one register, on native datapaths."""
+
+import contextlib
+import os
+from itertools import combinations
+
+import pytest
+
+from tasuki.forwarding import Phase
+from tasuki.forwarding.terms import ReplicaSet
+from tests.emulator.datapath.wired import FLOWS, WiredScene
+from tests.support.graphs import COUNT, stateful
+
+SEEDS = range(12 * int(os.environ.get("TASUKI_FUZZ", "1")))
+CONTROLLERS_CELL = FLOWS
+
+
+class History(WiredScene):
+    """`confirmed` has the values of a controller's cell that it was told are safe."""
+
+    def __init__(self, seed, **options):
+        super().__init__(stateful(1, "b", between="a"), seed, laziness=seed % 3 * 0.45, **options)
+        self.confirmed = []
+
+    def edit(self):
+        number = self.committed[-1] + 1
+        owner, between = self.rng.choice("bd"), self.rng.choice(["", "a", "ac"])
+        routes = stateful(number, owner, between=between, after=[ReplicaSet(("b", "d"), number - 1)])
+        for name in self.rng.sample(sorted(routes), len(routes)):
+            self.install(name, routes[name])
+            self.traffic(2)
+        self.run(self.rng)
+        self.traffic(3)
+        self.flip(routes)
+        self.traffic(10)
+        self.heal()
+        assert self.phases(number - 1) == {Phase.CLOSED}
+        for name in routes:
+            self.remove(name, number - 1)
+
+    def raise_a_cell(self):
+        for name in "bd":
+            if (node := self.nodes[name]).owns(COUNT.id, self.committed[-1]):
+                cells = node.cells(COUNT.id)
+                cells.apply(cells.records_for([CONTROLLERS_CELL], value := cells[CONTROLLERS_CELL] + 1))
+                node.when_safe(
+                    COUNT.id,
+                    self.committed[-1],
+                    lambda is_safe, v=value: self.confirmed.extend([v] * is_safe),
+                )
+                self.pump(name)
+
+    def take_a_turn(self):
+        self.rng.choice([self.tick, self.retry, self.poll])(self.rng.choice("abcd"))
+
+    def cut_a_link(self):
+        self.cut(*self.rng.choice(list(combinations("abcd", 2))))
+
+    def cut_off_a_switch(self):
+        name = self.rng.choice("abd")
+        for neighbour in self.fabric.neighbours[name]:
+            self.sever(name, neighbour)
+            self.traffic(1)
+        self.traffic(self.rng.randrange(10))
+        self.heal()
+
+    def heal(self):
+        self.severed.clear()
+        for _ in range(3):
+            for name in self.nodes:
+                self.retry(name)
+            self.tick_all()
+
+    def live_through(self, *events):
+        for _ in range(12):
+            self.traffic(self.rng.randrange(25))
+            self.rng.choice(events)()
+        self.heal()
+
+    def cells_on(self, name):
+        return self.nodes[name].cells(COUNT.id).nonzero()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_with_no_fault_every_count_is_delivered_in_order_and_both_holders_have_it(seed):
+    with contextlib.closing(History(seed)) as history:
+        history.live_through(history.edit, *[history.raise_a_cell, history.take_a_turn] * 2)
+        assert history.counts("tenant") == {"entered": history.sent, "delivered": history.sent}
+        assert all(each.count == n for flow in history.flows() for n, each in enumerate(flow, 1))
+        assert all(flow == sorted(flow) for flow in history.flows())
+        assert history.confirmed == list(range(1, len(history.confirmed) + 1))
+        assert history.cells_on("b") == history.cells_on("d")
+        assert sum(history.cells_on("b").values()) == history.sent + len(history.confirmed)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_cut_or_crash_repeats_a_count_or_undoes_a_confirmed_write(seed):
+    with contextlib.closing(History(seed)) as history:
+        history.live_through(
+            history.cut_a_link,
+            history.cut_off_a_switch,
+            history.raise_a_cell,
+            history.take_a_turn,
+            history.heal,
+        )
+        history.traffic(20)
+        history.kill(history.rng.choice("bbd"))
+        history.traffic(10)
+        history.heal()
+        history.raise_a_cell()
+        history.traffic(20)
+        history.heal()
+        assert len([packet for _, packet in history.delivered if packet.number >= history.sent - 20]) == 20
+        for flow in history.flows():
+            counts = [packet.count for packet in sorted(flow)]
+            assert counts == sorted(set(counts))
+        assert history.confirmed == sorted(set(history.confirmed))

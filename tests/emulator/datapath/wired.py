@@ -1,0 +1,157 @@
+"""A `Scene` whose nodes have native datapaths and compiled segments.
+
+The test holds every lock and carries each frame, so it still chooses every interleaving. That includes how
+long a datapath works before its node's Python gets a turn.
+"""
+
+import contextlib
+import functools
+import socket
+import struct
+from collections import Counter, deque
+
+from tasuki.emulator.datapath import Upcall, frames, native_datapath
+from tasuki.emulator.engine import Cells
+from tasuki.emulator.node.capacity import capacity_of
+from tasuki.emulator.node.link import Link
+from tasuki.forwarding import Delivery, HangUp, NodeMachine
+from tasuki.forwarding.packets import split_records
+from tests.emulator.node.rig import Packet, counting_segment
+from tests.forwarding.test_machine import Scene
+from tests.support.graphs import VNI
+
+FLOWS = 4
+_NONBLOCKING_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
+
+
+class WiredScene(Scene):
+    """After a frame, Python's turn is put off with the chance `laziness`. `heard` counts its messages."""
+
+    def __init__(self, first, seed=0, *, laziness=0.0, segments=counting_segment):
+        self.datapaths, self.links, self.heard = {}, {}, Counter()
+        self._far_ends, self._laziness, self._segments = {}, laziness, segments
+        super().__init__(first, seed)
+
+    def close(self):
+        for link in list(self._far_ends):
+            self._unplug(*link)
+        for datapath in self.datapaths.values():
+            datapath.unlock(0)
+            datapath.stop()
+
+    def traffic(self, packets):
+        for _ in range(packets):
+            self.send_one(self.rng.randrange(FLOWS))
+            self.run(self.rng, steps=self.rng.randrange(16))
+
+    def send_one(self, flow=0):
+        self.send("west", VNI, Packet(flow, self.sent).frame())
+        self.sent += 1
+
+    def run(self, rng=None, **limit):
+        super().run(rng, **limit)
+        while not limit and self._give_python_its_turns():
+            super().run(rng)
+
+    def step(self, sender, receiver):
+        queue = self.queues[sender, receiver]
+        self._far_ends[receiver, sender].sendall(queue.popleft())
+        if not queue:
+            del self.queues[sender, receiver]
+        self.poll(receiver)
+        if self.rng.random() >= self._laziness:
+            self.pump(receiver)
+
+    def poll(self, name):
+        """Has a datapath serve one round, and queues the frames that it has sent."""
+        self.datapaths[name].poll()
+        for neighbour in self.links[name]:
+            stream = bytearray()
+            with contextlib.suppress(BlockingIOError):
+                while far_end := self._far_ends.get((name, neighbour)):
+                    stream += far_end.recv(1 << 16)
+            while stream:
+                size = frames.HEADER.size + len(frames.split_frame(stream)[1])
+                self.queues.setdefault((name, neighbour), deque()).append(bytes(stream[:size]))
+                del stream[:size]
+
+    def pump(self, name):
+        if name not in self.paused:
+            self._carry_out(name)
+            while self._take_upcalls(name):
+                self._carry_out(name)
+
+    def cut(self, a, b):
+        for name in (a, b):  # A datapath tells of a session's end behind that session's messages.
+            while self._take_upcalls(name):
+                self._carry_out(name)
+        self._unplug(a, b)
+        super().cut(a, b)
+
+    def _give_python_its_turns(self):
+        for name in self.nodes:
+            self.pump(name)
+        return self.busy_links()
+
+    def _take_upcalls(self, name):
+        node, upcalls = self.nodes[name], self.datapaths[name].take_upcalls()
+        links = {link.number: link for link in self.links[name].values()}
+        for kind, subject, body in upcalls:
+            if kind <= Upcall.SEGMENT_RAN:
+                node.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
+            elif links[subject].session:
+                message = (frames.decode_message if kind == Upcall.MESSAGE else frames.decode_writes)(body)
+                self.heard[type(message)] += 1
+                node.receive(links[subject].neighbour, message)
+        return bool(upcalls)
+
+    def _carry_out(self, name):
+        node = self.nodes[name]
+        while True:
+            for notice in node.advance():
+                self._heed(name, notice)
+            node.export()
+            while node.waiting:
+                self._flush(name, next(iter(node.waiting)))
+            node.next_turn()
+            if node.settled and not node.waiting:
+                break
+        self.poll(name)
+
+    def _flush(self, name, neighbour):
+        if self.down & {name, neighbour} or frozenset((name, neighbour)) in self.severed:
+            self.nodes[name].end_session(neighbour)
+            return
+        for here, there in ((name, neighbour), (neighbour, name)):
+            if (here, there) not in self._far_ends:
+                near, self._far_ends[here, there] = socket.socketpair(type=_NONBLOCKING_STREAM)
+                self.links[here][there].begin(near)
+        self.links[name][neighbour].flush(self.nodes[name].waiting[neighbour])
+
+    def _unplug(self, a, b):
+        for here, there in ((a, b), (b, a)):
+            if far_end := self._far_ends.pop((here, there), None):
+                self.links[here][there].end()
+                far_end.close()
+
+    def _heed(self, name, notice):
+        if isinstance(notice, Delivery):
+            packets = (
+                Packet(*struct.unpack_from("!IIII", data)) for _, data in split_records(notice.records)
+            )
+            self.delivered += [(notice.port, packet) for packet in packets]
+        elif isinstance(notice, HangUp):
+            self.cut(name, notice.neighbour)
+
+    def _boot(self, name):
+        for neighbour in self.fabric.neighbours[name]:
+            self._unplug(name, neighbour)
+        datapath, loop = native_datapath(self.fabric.metadata_budget_bytes, 1e6)
+        datapath.lock()
+        machine = NodeMachine(
+            name, self.fabric, segments=self._segments, new_cells=Cells, new_loop=lambda _: loop
+        )
+        new_link = functools.partial(Link, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1))
+        self.datapaths[name] = datapath
+        self.links[name] = {neighbour: new_link(neighbour) for neighbour in self.fabric.neighbours[name]}
+        return machine
