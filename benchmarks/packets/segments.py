@@ -1,9 +1,9 @@
 """The processor time that one packet takes through all its segments, on one core.
 
-python -m benchmarks.packets.segments WORKLOAD [--flows 1000000] [--fill 1000]
+python -m benchmarks.packets.segments WORKLOAD [--flows 1000000] [--fill 1000] [--batches 1 32 256]
 
-Packets come in batches of 32. *Warm* runs all of one segment's batches together. *In turn* shuffles the
-batches of all segments, which leaves the caches about as cold as a thousand switch processes do.
+*Warm* runs all of one segment's batches together. *In turn* shuffles the batches of all segments,
+which leaves the caches about as cold as a thousand switch processes do.
 """
 
 import argparse
@@ -27,7 +27,7 @@ from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
 from tests.support.machine_code import machine_code_of
 
-PACKETS, BATCH_PACKETS, ROUNDS = 8192, 32, 5
+PACKETS, ROUNDS = 8192, 5
 BUDGET_BYTES = 999
 
 Packet = tuple[int, bytes]
@@ -35,11 +35,11 @@ Packet = tuple[int, bytes]
 
 @dataclass(frozen=True)
 class Hop:
-    """A segment, and the batches that reach it."""
+    """A segment, and the records that reach it."""
 
     segment: Segment
     loop: NativeLoop
-    batches: list[bytes]
+    records: list[bytes]
 
 
 def draw_packets(flows: list[Flow]) -> list[Packet]:
@@ -61,14 +61,17 @@ def hops_of(version: Version, packets: list[Packet]) -> list[Hop]:
         exits = {result.port: Exit(1, 0) for result in results if result.port is not None}
         for port in {port for port, _ in packets}:
             loop.set_rule(port, Rule(frozenset({0}), exits, runner, port))
-        starts = range(0, len(records), BATCH_PACKETS)
-        hops.append(Hop(segment, loop, [b"".join(records[at : at + BATCH_PACKETS]) for at in starts]))
+        hops.append(Hop(segment, loop, records))
         packets = [(result.port, result.frame) for result in results if result.port is not None]
     return hops
 
 
-def describe_speed(hops: list[Hop], packets: int) -> str:
-    warm = [(hop.loop, batch) for hop in hops for batch in hop.batches]
+def describe_speed(hops: list[Hop], packets: int, batch_packets: int) -> str:
+    warm = [
+        (hop.loop, b"".join(hop.records[at : at + batch_packets]))
+        for hop in hops
+        for at in range(0, len(hop.records), batch_packets)
+    ]
     figures = []
     for name, order in (("warm", warm), ("in turn", Random(0).sample(warm, len(warm)))):
         times_us = []
@@ -81,10 +84,10 @@ def describe_speed(hops: list[Hop], packets: int) -> str:
         figures.append(
             f"{name} {statistics.median(times_us):.2f} us ({min(times_us):.2f} to {max(times_us):.2f})"
         )
-    return ", ".join(figures)
+    return f"batches of {batch_packets}, " + ", ".join(figures)
 
 
-def measure(workload: Path) -> None:
+def measure(workload: Path, batch_sizes: list[int]) -> None:
     versions = read_versions(workload / "deployments", load_fabric((workload / "fabric.json").read_bytes()))
     hops, flow_count, rows = [], 0, []
     for version in versions:
@@ -94,14 +97,16 @@ def measure(workload: Path) -> None:
         hops += hops_of(version, draw_packets(flows))
     tables = sum(len(hop.segment.image.compiled.shapes) for hop in hops) / len(versions)
     print(f"{flow_count:,} flows, {statistics.mean(rows):,.0f} rows a table, {tables:.0f} tables a program")
-    print("bytecode:    ", describe_speed(hops, PACKETS * len(versions)), flush=True)
+    for size in batch_sizes:
+        print("bytecode:    ", describe_speed(hops, PACKETS * len(versions), size), flush=True)
     started = time.process_time()
     for hop in hops:
         hop.segment.machine_code.install(machine_code_of(hop.segment))
     print(
         f"compiling:    {(time.process_time() - started) / len(hops):.2f} s for each of {len(hops)} segments"
     )
-    print("machine code:", describe_speed(hops, PACKETS * len(versions)))
+    for size in batch_sizes:
+        print("machine code:", describe_speed(hops, PACKETS * len(versions), size))
 
 
 def main() -> None:
@@ -111,6 +116,7 @@ def main() -> None:
     parser.add_argument("workload", type=Path)
     parser.add_argument("--flows", type=int, default=0, help="in all, skewed; default: the workload's")
     parser.add_argument("--fill", type=int, default=0, help="rows in each table; default: the workload's")
+    parser.add_argument("--batches", type=int, nargs="+", default=[32], help="packets in a batch")
     options = parser.parse_args()
     gc.disable()
     with tempfile.TemporaryDirectory() as scratch:
@@ -122,7 +128,7 @@ def main() -> None:
             enlarge_workload(
                 workload, flows=options.flows, fill_rows=options.fill, cores=len(os.sched_getaffinity(0))
             )
-        measure(workload)
+        measure(workload, options.batches)
 
 
 if __name__ == "__main__":

@@ -34,13 +34,14 @@ NOW_US = 0x1234_5678_9ABC_DE
 def check_agreement(program, entries, packets):
     """Holds the bytecode, and then the machine code, against the interpreter. Returns what was sent."""
     sent = check_one_by_one(program, entries, packets, machine_code=False)
+    check_side_by_side(without_clock(program), entries, packets, machine_code=False)
     try:
         check_one_by_one(program, entries, packets, machine_code=True)
+        check_side_by_side(without_clock(program), entries, packets, machine_code=True)
     except TooLargeError:
         warnings.warn(
             "A program is too large for machine code, so only its bytecode was checked.", stacklevel=1
         )
-    check_side_by_side(without_clock(program), entries, packets)
     return sent
 
 
@@ -78,11 +79,13 @@ def carried_bytes(outcome):
     return sum(size for name, size in outcome.emitted if name.startswith(ours))
 
 
-def check_side_by_side(program, entries, packets):
+def check_side_by_side(program, entries, packets, *, machine_code):
     """In one batch the packets share lanes, and must fare as they do one after another."""
     outcomes = []
     for loop in (NativeLoop(1 << 20), PacketLoop(1 << 20)):
         segment = Segment(program)
+        if machine_code and isinstance(loop, NativeLoop):
+            segment.machine_code.install(machine_code_of(segment))
         cells = {a.name: Cells(a.bits, a.size) for a in program.arrays.values() if a.kind == "register"}
         runner = segment.bind(segment.load_bank(entries), cells)
         for port in {port for port, _ in packets}:

@@ -35,11 +35,11 @@ NOW_US = 5
 class History:
     """Random writes, whose rows are drawn from `pool`, and the entries after each."""
 
-    def __init__(self, program, entries, pool, random, *, first_revision=1, most_updates=30):
+    def __init__(self, program, entries, pool, random, *, first_revision=1, revisions=12, most_updates=30):
         schema = Schema.of(program)
         contents = Contents(Catalog.of(program, schema, entries).base)
         self.records, self.entries = [], {}
-        for revision in range(first_revision, first_revision + 12):
+        for revision in range(first_revision, first_revision + revisions):
             transaction = Transaction(contents)
             for index in range(random.randrange(1, most_updates)):
                 checked = schema.check(draw_update(pool, random))

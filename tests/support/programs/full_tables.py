@@ -18,28 +18,40 @@ KINDS = {
 }
 
 
-def full_table(kind: str, size: int, random: Random) -> tuple[p4.Program, p4.Entries, list[bytes]]:
-    """A row writes its number, from 1, to `samples.OUT`. Half of the frames are made to match some row."""
-    keys = tuple(
-        p4.Key(name, Field("flow", name), match) for name, match in zip(KEYS, KINDS[kind], strict=False)
-    )
+def program_with_a_table(widths: dict[str, int], keys: tuple[p4.Key, ...], size: int) -> p4.Program:
+    """The keys are fields of the header `flow`. The action `answer` writes its argument to `samples.OUT`."""
     answer = p4.Action("answer", (p4.Parameter("row", 32),), (p4.Assign(samples.OUT, p4.Param(0)),))
     table = p4.Table("table", keys, (answer,), p4.Call("answer", (0,)), None, max_size=size)
     program = samples.program([table])
     start = p4.ParserState("start", (p4.Extract("h"), p4.Extract("flow")))
     headers = {name: header for name, header in program.headers.items() if header.metadata or name == "h"}
-    program = p4.Program(
-        headers | {"flow": samples.header("flow", **WIDTHS)},
+    return p4.Program(
+        headers | {"flow": samples.header("flow", **widths)},
         p4.Parser("start", {"start": start}),
         program.ingress,
         program.egress,
         ("h", "flow"),
     )
-    drawn = [tuple(_match(kind, key, random) for key in keys) for _ in range(size)]
-    rows = [p4.Entry(match, (p4.Call("answer", (row,)),)) for row, match in enumerate(drawn, 1)]
+
+
+def full_table(
+    kind: str, size: int, random: Random, *, frame_count: int | None = None
+) -> tuple[p4.Program, p4.Entries, list[bytes]]:
+    """A row writes its number, from 1, to `samples.OUT`. Half of the frames are made to match some row."""
+    keys = tuple(
+        p4.Key(name, Field("flow", name), match) for name, match in zip(KEYS, KINDS[kind], strict=False)
+    )
+    program = program_with_a_table(WIDTHS, keys, size)
+    table = program.tables()["table"]
+    drawn = list(dict.fromkeys(tuple(_match(kind, key, random) for key in keys) for _ in range(size)))
+    rows = [
+        p4.Entry(match, (p4.Call("answer", (row,)),), table.has_priorities * (size + 1 - row))
+        for row, match in enumerate(drawn, 1)
+    ]
     entries = p4.Entries({"table": p4.TableEntries(p4.by_precedence(rows, priorities=table.has_priorities))})
     frames = [
-        _frame(random.choice(drawn) if number % 2 else (), random) for number in range(min(4 * size, 4096))
+        _frame(random.choice(drawn) if number % 2 else (), random)
+        for number in range(frame_count or min(4 * size, 4096))
     ]
     return program, entries, frames
 
