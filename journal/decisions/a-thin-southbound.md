@@ -62,4 +62,4 @@ An earlier pair, at a load near 180, showed little gain in controllers (3.9 to 3
 A node's profile is flat: 34% is messages from neighbours, 15% reports, 12% looking for drops twice a second, 10% keepalives and 9% applying writes.
 Fewer wake-ups would need the native thread to answer keepalives, to tell drops from other traffic, and to close entries that only forward.
 
-120 tenants on 128 switches, with two edits a second on four starved cores, collapse with or without these changes. An edit there costs 22 generations, and about 500 packets were lost as `switch_failure` with no fault injected. The cause of that loss was not traced.
+120 tenants on 128 switches, with two edits a second on four starved cores, collapse with or without these changes. An edit there costs 22 generations, and about 500 packets were lost as `switch_failure` with no fault injected. [The cause](signs-that-a-neighbour-runs.md#an-ended-session-is-no-sign-of-a-fence) was found later.

@@ -28,3 +28,17 @@ A cap alone did not show it, probably because a few sessions share a cable well.
 
 A neighbour on another machine now gets 7.2 s while its machine has answered a datagram within 1.2 s. Datagrams do not back off as TCP does. A cut or a stopped process is fenced as soon as before.
 The cost: a process on another machine that hangs asleep, or a firewall that drops only TCP, holds packets for 7.2 s and not 0.9 s. Controllers have no such patience, and can still take a node for out of reach.
+
+## An ended session is no sign of a fence
+
+120 tenants on 128 switches, with two edits a second on four starved cores, lost 500 to 700 packets as `switch_failure` with no fault injected. We guessed that a busy node had been fenced, or killed as hung.
+The logs of a repeat had neither. With every ended session logged, one leaf ended all five of its links 0.46 s after a neighbour had gone down to be reprogrammed.
+
+A node that has stood still for 0.45 s ends all its sessions if it was fenced meanwhile, and it took any ended session with unread bytes for a fence. A switch that is reprogrammed leaves the same behind, and so does a node that has just made this mistake.
+
+| option | why, or why not |
+|---|---|
+| A switch says goodbye before it is reprogrammed | A crash would still spread from one starved node to the next. |
+| **A node that fences says so, in the session's last bytes** | Chosen. Nothing else is taken for a fence. |
+
+Those bytes find no room in a full socket, so 32 KB of unread data still count as a fence. A drained switch leaves no packets unread, since it has waited for each `Confirm`. A switch that crashes under heavy traffic may.

@@ -179,12 +179,21 @@ def test_packets_for_a_quiet_neighbour_wait_for_the_answer_to_a_probe(new_bench)
     assert bench.upcalls() == [(Upcall.HEARD, OUT, b"")]
 
 
-@pytest.mark.parametrize("was_fenced", [True, False])
-def test_a_node_that_wakes_to_find_itself_fenced_by_one_neighbour_answers_no_other(new_bench, was_fenced):
+@pytest.mark.parametrize(
+    ("unread", "was_fenced"),
+    [
+        pytest.param(frame(frames.PROBE) + frames.FENCED, True, id="a fence"),
+        pytest.param(packets(bytes(1000)) * 40, True, id="a backlog that may have crowded a fence out"),
+        pytest.param(b"", False, id="nothing"),
+        pytest.param(frame(frames.PROBE), False, id="the last probe of a switch that is reprogrammed"),
+    ],
+)
+def test_a_node_that_wakes_to_find_itself_fenced_by_one_neighbour_answers_no_other(
+    new_bench, unread, was_fenced
+):
     bench = new_bench(fence_s=0.2)
     bench.datapath.set_attention(LAST_BACKUP, True, False)
-    if was_fenced:
-        bench.far_ends[OUT].sendall(frame(frames.PROBE))
+    bench.far_ends[OUT].sendall(unread)
     bench.far_ends[OUT].close()
     time.sleep(0.3)
     bench.feed(frame(frames.PROBE))
@@ -219,7 +228,7 @@ def test_a_node_with_no_timer_tells_being_fenced_from_a_neighbour_that_leaves(ne
         near.setblocking(False)
         bench.datapath.set_session(OUT, near.fileno())
         time.sleep(0.3 * (not has_lain_unread))
-        far.sendall(frame(frames.PROBE))
+        far.sendall(frame(frames.PROBE) + frames.FENCED)
         time.sleep(0.3 * has_lain_unread)
     bench.datapath.poll()
     ended = {link for kind, link, _ in bench.upcalls() if kind == Upcall.ENDED}

@@ -12,6 +12,7 @@ from collections import Counter
 
 import pytest
 
+from tasuki.emulator.datapath.frames import FENCED
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
@@ -145,6 +146,29 @@ async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_workin
         os.kill(rig.owner_pid, signal.SIGCONT)
         assert counts_are_exact(await rig.all_delivered())
     assert not any(progress.cut for progress in rig.progress(1).values())
+
+
+async def test_a_starved_switch_keeps_its_other_links_when_a_neighbour_is_reprogrammed(owner_apart):
+    rig = owner_apart
+    with process_probe_of(rig.directory):
+        await freeze(rig)
+        rig.nodes["c"].take_down()
+        await asyncio.sleep(0.6 * rig.fence_s)
+        await rig.traffic(40)
+        os.kill(rig.owner_pid, signal.SIGCONT)
+        assert counts_are_exact(await rig.all_delivered())
+    assert not any("b" in progress.cut for progress in rig.progress(1).values())
+
+
+@pytest.mark.parametrize("one_machine", [True, False])
+async def test_a_fenced_switch_finds_word_of_that_at_the_end_of_its_session(start_rig, one_machine):
+    rig = await start_rig(fence_s=1, one_machine=one_machine)
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    session = rig.nodes["b"]._links.by_neighbour["a"].session
+    with rig.stopped("b"):
+        rig.nodes["a"].probe(frozenset({"b"}))
+        await until(lambda: "b" in rig.progress(1)["a"].cut)
+        assert session.recv(1 << 16, socket.MSG_PEEK).endswith(FENCED)
 
 
 async def test_a_slow_neighbour_is_fenced_once_its_machine_sees_it_stopped(frozen_owner):

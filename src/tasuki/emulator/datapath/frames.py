@@ -13,6 +13,8 @@ from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
 PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
 """`WRITES` is a message too, but packets may overtake it. It starts with its tag, which each hop swaps."""
+FENCED = b"\xfffenced"
+"""The last bytes of a session that is ended because the neighbour was silent. No frame begins so."""
 
 HEADER = struct.Struct("<BI")
 TAG = struct.Struct("<H")

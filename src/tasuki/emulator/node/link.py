@@ -62,6 +62,12 @@ class Link:
             with contextlib.suppress(OSError):
                 self._datapath.write(self.number, *frames.encode([Goodbye()]))
 
+    def announce_fence(self) -> None:
+        """Leaves word of why the session is about to end, for the neighbour to find if it wakes."""
+        if self.session:
+            with contextlib.suppress(OSError):
+                self._datapath.write(self.number, frames.FENCED, 0)
+
     def end(self) -> None:
         if self.session:
             self._datapath.set_session(self.number, -1)

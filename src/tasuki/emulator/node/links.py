@@ -218,6 +218,7 @@ class Links:
                 fence_checks = _CHECKS_PER_FENCE * self._dead_interval(link)
                 if self._silent_checks[link] >= fence_checks:
                     _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
+                    link.announce_fence()
                     self._fail(link, "silence")
                 elif link.session and 3 * self._silent_checks[link] >= fence_checks:
                     self._machine.suspect(link.neighbour, is_suspect=True)

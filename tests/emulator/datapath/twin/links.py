@@ -29,6 +29,7 @@ from tasuki.forwarding.packets import (
 from tasuki.p4 import Queue
 from tests.emulator.datapath.twin.shared import Backlog, Bucket, Shared
 
+_MAY_FILL_A_SOCKET_BYTES = 32 << 10
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets,
 _VOLUNTEER, _PROBE, _TRUST = 0.11, 0.15, 0.19
 # and when a probe's silence is reported, and a watched link is looked at.
@@ -104,10 +105,18 @@ class Link:
             self._write_frame(frames.PROBE, b"")
 
     def has_fenced_us(self, unread_for_s: float) -> bool:
-        """Whether the neighbour has ended the session after something that this node has yet to read."""
+        """Whether the neighbour has ended the session because this node was silent."""
         if self._socket < 0 or not self._has_ended():
             return False
-        return bool(self._unread_bytes()) and _since_last_data_s(self._socket) >= unread_for_s
+        return self._ends_with_a_fence() and _since_last_data_s(self._socket) >= unread_for_s
+
+    def _ends_with_a_fence(self) -> bool:
+        """Discards what is unread. A backlog counts too, since `FENCED` finds no room in a full socket."""
+        try:
+            unread = os.read(self._socket, _MAY_FILL_A_SOCKET_BYTES)
+        except OSError:
+            return False
+        return len(unread) == _MAY_FILL_A_SOCKET_BYTES or unread.endswith(frames.FENCED)
 
     def distrust_unread(self) -> None:
         """Takes what came while this node stood still for no sign that the neighbour is running now.

@@ -17,7 +17,9 @@
 /* As in tasuki.emulator.datapath.frames. */
 enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME };
 enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, TAG_BYTES = 2 };
-enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20 };
+static const char FENCED[] = "\377fenced";
+
+enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20, MAY_FILL_A_SOCKET_BYTES = 32 << 10 };
 enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
 
 /* As shares of the fence time: when a receiver speaks unasked, a sender probes, a sender holds packets, a
@@ -357,8 +359,15 @@ static void distrust_unread(Link *link) {
         link->stale_bytes = link->read_bytes + size;
 }
 
+/* Discards what is unread. See its namesake in the twin. */
+static bool ends_with_a_fence(Link *link) {
+    u8 unread[MAY_FILL_A_SOCKET_BYTES];
+    ssize_t size = recv(link->socket, unread, sizeof unread, 0), length = sizeof FENCED - 1;
+    return size == sizeof unread || (size >= length && !memcmp(unread + size - length, FENCED, length));
+}
+
 static bool has_fenced_us(Link *link, double unread_for_s) {
-    if (link->socket < 0 || !has_ended(link) || !unread_bytes(link))
+    if (link->socket < 0 || !has_ended(link) || !ends_with_a_fence(link))
         return false;
     struct tcp_info info = {0};
     getsockopt(link->socket, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info});
