@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki.control.callers import OpenCalls
-from tasuki.control.inspection.arrays import RegisterWrite, write_register
+from tasuki.control.inspection.registers import RegisterWrite, write_register
 from tasuki.errors import EndedTokenError
 from tests.rollout.test_custody import counting_cluster
 

@@ -16,7 +16,8 @@ from tasuki.p4 import KeySignature, Parameter, TableSignature
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.pipeline import Action, MatchField, Table
 from tasuki.p4runtime.runs import _form_of
-from tasuki.writes.deployment import Write, _apply_all
+from tasuki.writes import Write
+from tasuki.writes.deployment import _apply_all
 from tasuki.writes.versions import JointTransaction, Version
 
 ACTIONS = {"in.set": (Parameter("port", 9), Parameter("to", 128)), "in." + "long" * 10: ()}

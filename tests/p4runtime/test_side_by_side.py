@@ -16,7 +16,7 @@ import pytest
 from finsy.proto import gnmi, p4r
 
 from tasuki import p4
-from tasuki.control.inspection import arrays
+from tasuki.control.inspection import registers
 from tasuki.control.p4runtime import batches, notifying
 from tasuki.control.p4runtime.gathering import Fetched, Gatherer
 from tasuki.control.p4runtime.kinds import Plan
@@ -282,9 +282,11 @@ async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(m
         taken.append(name)
 
     taken, batch = [], batches._Batch(len(names), is_atomic=False)
-    batch.plans = {at: Plan(register=arrays.RegisterWrite(name, range(1))) for at, name in enumerate(names)}
+    batch.plans = {
+        at: Plan(register=registers.RegisterWrite(name, range(1))) for at, name in enumerate(names)
+    }
     leader = SimpleNamespace(entries=SimpleNamespace(earlier_answer=no_receipt, note_progress=note_progress))
-    monkeypatch.setattr(arrays, "write_register", write_register)
+    monkeypatch.setattr(registers, "write_register", write_register)
     switch = SimpleNamespace(leader=leader, deployment=SimpleNamespace(name="switch"))
     await batches._carry_out(
         switch, batch, Write((), repeatable=Repeatable("key", "request")), None, needs_an_edit=False
@@ -300,9 +302,9 @@ async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatc
         raise NotFoundError("No switch holds it.")
 
     taken, batch = [], batches._Batch(2, is_atomic=False)
-    batch.plans = {at: Plan(register=arrays.RegisterWrite("a", range(at, at + 1))) for at in range(2)}
+    batch.plans = {at: Plan(register=registers.RegisterWrite("a", range(at, at + 1))) for at in range(2)}
     entries = SimpleNamespace(earlier_answer=lambda *_: asyncio.sleep(0), note_progress=note_progress)
-    monkeypatch.setattr(arrays, "write_register", write_register)
+    monkeypatch.setattr(registers, "write_register", write_register)
     switch = SimpleNamespace(
         leader=SimpleNamespace(entries=entries), deployment=SimpleNamespace(name="switch")
     )

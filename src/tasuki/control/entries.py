@@ -1,8 +1,7 @@
-"""The thin shell around the leader's `Writer`, and the way in for HTTP and P4Runtime alike."""
+"""The way to a deployment's entries, for HTTP, P4Runtime and edits alike."""
 
 import asyncio
 import contextlib
-import itertools
 import time
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence, Set
@@ -11,13 +10,13 @@ from functools import partial
 from typing import Generic, TypeVar
 
 import msgspec
-import structlog
 
 from tasuki.control.blobs import Blobs
 from tasuki.control.callers import commit_guard, require_token
 from tasuki.control.pacing import Pace, in_steps
 from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
+from tasuki.control.writing import Writing
 from tasuki.entries import (
     MOST_UPDATES,
     Catalog,
@@ -40,7 +39,6 @@ from tasuki.errors import (
     InputError,
     NotFoundError,
     QuotaError,
-    TasukiError,
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Fed, Feed
@@ -49,23 +47,16 @@ from tasuki.p4.metering.buckets import BUCKETS_PREFIX
 from tasuki.rollout import Build, Deployment, Release, Situation, intent
 from tasuki.split import tables_left_out
 from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, compact, writer
+from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, writer
 from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE, ByteRates
-from tasuki.writes.sharded import ShardedLog
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
 _POLL_S = 0.005
-_DIVIDE_AGAIN_AFTER_S = 1.0
 _OWED_IN_PASSING_S = 1.0
 """A write that finds more owed for those just before it waits again."""
-_FEWEST_IN_A_CROWD = 8
-_GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
-"""The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
 
 Found = TypeVar("Found")
-
-log = structlog.get_logger()
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,7 +81,7 @@ class Entries:
         workers: Workers,
         send: Callable[[str, Feed], None],
     ) -> None:
-        self._term, self._blobs, self._workers, self._send = term, blobs, workers, send
+        self._term, self._blobs, self._workers = term, blobs, workers
         self._writer = Writer(stored, situation)
         self._state = situation.state
         self._rates, self._read_rates = Rates(), Rates()
@@ -99,10 +90,9 @@ class Entries:
         self._holds: set[str] = set()
         self._claims: dict[str, str] = {}
         """By deployment, the claim of the write that others wait for."""
-        self._answers: dict[int, asyncio.Future[tuple[int, ...]]] = {}
-        self._tickets = itertools.count()
-        self._woken = asyncio.Event()
-        self._has_ended = False
+        self._writing = Writing(
+            self._writer, term, lambda: self._state, blobs=blobs, workers=workers, send=send
+        )
         self.frozen: str | None = None
         """Why nothing may change, if the store has fallen behind the nodes."""
 
@@ -176,7 +166,7 @@ class Entries:
         if repeatable is None:
             return None
         if earlier := writes.earlier_answer(repeatable):
-            ports = await self._wait(writes, live=earlier.revision, where_reachable=where_reachable)
+            ports = await self._writing.wait(writes, live=earlier.revision, where_reachable=where_reachable)
             return replace(earlier, unreachable_ports=ports)
         earlier = self._writer.answer_of_a_predecessor(writes.id, repeatable)
         if earlier is None and self._writer.may_have_forgotten(writes.id, age_s):
@@ -192,7 +182,7 @@ class Entries:
         """Store how far a request has come, for `earlier_answer`. All that it wrote must be live."""
         writes = self._writer.deployment(deployment.id)
         writes.note_progress(repeatable, progress, time.monotonic(), leaves_cells=leaves_cells)
-        await self._wait(writes, live=0)
+        await self._writing.wait(writes, live=0)
 
     def has_cut_short(self, deployment: Deployment) -> bool:
         """Say whether an earlier leader began a request that has yet to set some of its cells."""
@@ -224,10 +214,10 @@ class Entries:
         """They are stored soon, and by the time that `save` returns."""
         if roles != self.listeners(deployment):
             self._writer.deployment(deployment).note_listeners(roles)
-            self._woken.set()
+            self._writing.wake()
 
     async def save(self, deployment: str) -> None:
-        await self._wait(self._writer.deployment(deployment), live=0)
+        await self._writing.wait(self._writer.deployment(deployment), live=0)
 
     async def read(
         self, name: str, pick: Callable[[View], Found], *, of: Release | None = None, is_charged: bool = True
@@ -248,7 +238,7 @@ class Entries:
         if is_charged:
             await self.pay_for_listing(deployment, view.listed)
         if reading.revision > writes.feeding.revision:
-            await self._wait(writes, live=0)
+            await self._writing.wait(writes, live=0)
         return reading
 
     async def read_each(self, deployment: Deployment, pick: Callable[[View], Found]) -> list[Found]:
@@ -256,7 +246,7 @@ class Entries:
         async with self._opened(deployment) as writes:
             found, revision = [pick(writes.view(release)) for release in writes.releases], writes.revision
         if revision > writes.feeding.revision:
-            await self._wait(writes, live=0)
+            await self._writing.wait(writes, live=0)
         return found
 
     async def shard_finder(
@@ -269,17 +259,11 @@ class Entries:
             return lambda _table, _key: 0
         for each in writes.feeding.sharded_logs:
             if each.source is writes.logs.get(build.lineage) and each.tables == build.sharding.tables:
-                await self._give_base(writes, each)
+                await self._writing.give_base(writes, each)
                 await in_steps(each.open(tables))
                 excerpt.directories = each.directories(tables)
                 return each.shard_of
         raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
-
-    async def _give_base(self, writes: DeploymentWrites, sharded: ShardedLog) -> None:
-        name = sharded.catalog
-        catalog = writes.catalogs.get(name) or Catalog.decode(await self._blobs.get(name))
-        if not sharded.has_its_base:
-            sharded.take_base(catalog)
 
     async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
         """Wait until a tenant's rate allows it to have read so many entries."""
@@ -318,10 +302,10 @@ class Entries:
                 clones |= {space.name for space in schema.session_spaces}
             if not dry:
                 if writes.revision > writes.feeding.revision:
-                    await self._wait(writes, live=0)
+                    await self._writing.wait(writes, live=0)
                 lineage = await in_steps(writes.begin_admission(merged))
         if not dry:
-            await self._wait(writes, live=0)
+            await self._writing.wait(writes, live=0)
         follows_the_latest = edit.mode is not Mode.UNDO
         return merged, Kept(lineage, merged.catalog.encode(), clones, follows_the_latest)
 
@@ -437,7 +421,7 @@ class Entries:
         )
         has_changed_nothing = how.is_a_trial or is_all_rejected
         live = 0 if has_changed_nothing else written.revision
-        ports = await self._wait(writes, live=live, where_reachable=how.where_reachable)
+        ports = await self._writing.wait(writes, live=live, where_reachable=how.where_reachable)
         return replace(written, unreachable_ports=ports) if ports else written
 
     async def _until_writable(self, deployment: Deployment, how: Write) -> None:
@@ -446,7 +430,7 @@ class Entries:
         while not self.frozen and (
             self._is_held(deployment, how) or self._writer.awaits_a_host(deployment.id)
         ):
-            if self._has_ended:
+            if self._writing.has_ended:
                 raise DeposedError("This orchestrator no longer leads.")
             if time.monotonic() > deadline_s:
                 raise UnavailableError(
@@ -471,18 +455,6 @@ class Entries:
                     await in_steps(writes.open())
             yield writes
 
-    async def _wait(
-        self, writes: DeploymentWrites, *, live: int, where_reachable: bool = False
-    ) -> tuple[int, ...]:
-        """Wait as `Writer.wait` says, and return the ports at which the revision may not be live."""
-        if self._has_ended:
-            raise DeposedError("This orchestrator no longer leads.")
-        ticket, loop = next(self._tickets), asyncio.get_running_loop()
-        self._answers[ticket] = loop.create_future()
-        self._writer.wait(ticket, writes.id, live=live, where_reachable=where_reachable)
-        self._woken.set()
-        return await self._answers[ticket]
-
     # For the leader
 
     @property
@@ -501,78 +473,14 @@ class Entries:
     def follow(self, situation: Situation) -> None:
         self._state = situation.state
         self._writer.follow(situation)
-        self._woken.set()
+        self._writing.wake()
 
     def hear(self, node: str, fed: Fed) -> None:
         self._writer.hear(node, fed)
-        self._woken.set()
+        self._writing.wake()
 
     async def run(self, on_caught_up: Callable[[], None]) -> None:
-        """Run until cancelled, or until the store shows that the term is over."""
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                while True:
-                    await self._woken.wait()
-                    self._woken.clear()
-                    for output in self._writer.advance(time.time()):
-                        self._carry_out(output, tasks, on_caught_up)
-                    if len(self._answers) >= _FEWEST_IN_A_CROWD:
-                        await asyncio.sleep(min(len(self._answers) * _GATHER_EACH_S, _LONGEST_GATHER_S))
-        finally:
-            self._has_ended = True
-            for ticket in list(self._answers):
-                self._settle(ticket, DeposedError("This orchestrator no longer leads."))
-
-    def _carry_out(
-        self, output: writer.Output, tasks: asyncio.TaskGroup, on_caught_up: Callable[[], None]
-    ) -> None:
-        match output:
-            case writer.Send(node, feed):
-                self._send(node, feed)
-            case writer.Answer(ticket, error, unreachable_ports):
-                self._settle(ticket, error, unreachable_ports)
-            case writer.Save():
-                tasks.create_task(self._save(output))
-            case writer.Compact():
-                tasks.create_task(self._compact(output))
-            case writer.Divide():
-                tasks.create_task(self._divide(output))
-            case writer.CaughtUp():
-                on_caught_up()
-
-    def _settle(self, ticket: int, error: Exception | None, unreachable_ports: tuple[int, ...] = ()) -> None:
-        answer = self._answers.pop(ticket)
-        if not answer.done():
-            answer.set_exception(error) if error else answer.set_result(unreachable_ports)
-
-    async def _save(self, save: writer.Save) -> None:
-        await (self._term.commit(save.changes) if save.changes else self._term.confirm())
-        self._writer.saved()
-        self._woken.set()
-
-    async def _divide(self, job: writer.Divide) -> None:
-        while not job.log.has_its_base:
-            try:
-                writes = self._writer.deployment(job.deployment)
-                if not any(each is job.log for each in writes.feeding.sharded_logs):
-                    return
-                await self._give_base(writes, job.log)
-            except (NotFoundError, UnavailableError) as error:
-                if job.deployment not in self._state.deployments:
-                    return
-                log.warning("a log cannot be divided by shard yet", deployment=job.deployment, why=str(error))
-                await asyncio.sleep(_DIVIDE_AGAIN_AFTER_S)
-        self._writer.divided(job, await in_steps(job.log.divide(job.through)))
-        self._woken.set()
-
-    async def _compact(self, job: writer.Compact) -> None:
-        try:
-            records = await self._workers.run(partial(compact, job.records), None)
-        except TasukiError as error:
-            log.warning("a log was not compacted", deployment=job.deployment, why=str(error))
-            records = None
-        self._writer.compacted(records)
-        self._woken.set()
+        await self._writing.run(on_caught_up)
 
 
 async def _check_each(updates: Iterable[Update], schema: Schema) -> Checked:

@@ -27,7 +27,8 @@ from tasuki.forwarding.feeds import Record
 from tasuki.rollout import Deployment, Release, State, version_key
 from tasuki.rollout.state import Version
 from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, log
+from tasuki.writes import log
+from tasuki.writes.replaying import replay
 
 _CONTROLLERS_MESSAGES = (
     "Set by a controller, over P4Runtime.",
@@ -131,7 +132,7 @@ class _Converter:
             Catalog.decode(encoded),
             msgspec.msgpack.decode(snapshot, type=tuple[list[Record], int]),
         )
-        contents = await in_steps(DeploymentWrites.replay(catalog, records))
+        contents = await in_steps(replay(catalog, records))
         kept = await in_steps(
             writes_in(contents, catalog.schema, await self._given_by(deployment, version.file))
         )
@@ -146,7 +147,7 @@ class _Converter:
         builds = {release.build.lineage: release.build for release in self.state.releases_of(deployment)}
         for lineage, build in builds.items():
             catalog = Catalog.decode(await self._term.get_blob(build.catalog))
-            contents = await in_steps(DeploymentWrites.replay(catalog, stored.logs[lineage].records))
+            contents = await in_steps(replay(catalog, stored.logs[lineage].records))
             record = await asyncio.to_thread(_without_hidden_bits, contents, catalog, revision)
             if record.changes:
                 self.changes[log.record_key(deployment.id, lineage, revision)] = encode(record)

@@ -23,7 +23,8 @@ from tasuki.entries.rows import Rows, rows_in
 from tasuki.forwarding.feeds import Record
 from tasuki.rollout import Build, Deployment, Release, Stage, State, version_key
 from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, log
+from tasuki.writes import log
+from tasuki.writes.replaying import replay
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,7 +101,7 @@ async def follow_waiting_keys(
 async def _entries_of(term: Term, release: Release, stored: log.Stored) -> _Entries:
     catalog = Catalog.decode(await term.get_blob(release.build.catalog))
     records = stored.logs[release.build.lineage].records
-    return _Entries(catalog, await in_steps(DeploymentWrites.replay(catalog, records)))
+    return _Entries(catalog, await in_steps(replay(catalog, records)))
 
 
 async def _merged(name: str, body: bytes, old: _Entries, new: _Entries) -> Merged:

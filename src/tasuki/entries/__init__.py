@@ -9,6 +9,7 @@ contents     the present entries, and what an update does to them
 catalog      a version's schema with the entries that it starts from
 following    an item of one version, converted for another
 rows         entries as their writer thinks of them
+comparing    what the present rows differ by from a file's
 merging      which entries a new version starts from, and which writes that discards
 keeping      those entries, as the compiler takes them
 documents    the same in JSON

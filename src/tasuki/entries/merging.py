@@ -21,6 +21,15 @@ from msgspec.structs import replace
 
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
+from tasuki.entries.comparing import (
+    Differences,
+    differs_from_file,
+    file_rows,
+    follows_unchanged,
+    has_ranks,
+    unconverted_items,
+    written_rows,
+)
 from tasuki.entries.contents import MOST_BYTES, Contents
 from tasuki.entries.documents import describe
 from tasuki.entries.following import Follower
@@ -48,8 +57,6 @@ from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
 
-Differences = dict[bytes, Row | None]
-"""Rows by key. None stands for a row that is deleted."""
 Successors = dict[bytes, bytes | None]
 """By its present key, the key that each row has after an edit, or None if it ends. No two have the same."""
 
@@ -124,8 +131,8 @@ def writes_in(contents: Contents, schema: Schema, file: Catalog) -> Steps[SetAsi
     writes = {}
     for space in spaces_of(schema):
         present = yield from rows_in(contents.spaces, schema, space)
-        before = yield from _rows_of(file, schema, space)
-        if differences := (yield from _differences(present, before, schema, space)):
+        before = yield from file_rows(file, schema, space)
+        if differences := (yield from written_rows(present, before, schema, space)):
             writes[space] = differences
     return SetAside(schema, writes)
 
@@ -190,10 +197,10 @@ class _Merge:
             return False
         if not self._schema.is_writable(space):  # Const entries are the program's.
             return all(edit.given.base.get(each) == self._latest.base.get(each) for each in spaces)
-        if edit.file is edit.last_file and _follows_unchanged(self._schema, self._origin, space):
+        if edit.file is edit.last_file and follows_unchanged(self._schema, self._origin, space):
             return True
-        before = _unconverted_items(edit.last_file, self._origin, space)
-        return before is not None and before == _unconverted_items(edit.file, self._schema, space)
+        before = unconverted_items(edit.last_file, self._origin, space)
+        return before is not None and before == unconverted_items(edit.file, self._schema, space)
 
     def _keep_as_it_is(self, space: Space) -> None:
         kept = item_spaces(self._origin, space)
@@ -223,7 +230,7 @@ class _Merge:
             or any(space in e.writes for e in edit.undone)
         ):
             return False
-        before = _unconverted_items(edit.last_file, self._origin, space)
+        before = unconverted_items(edit.last_file, self._origin, space)
         return before is not None and before.get(space, {}) == self._latest.base.get(space, {})
 
     def _patch(self, space: Space) -> Steps[bool]:
@@ -273,8 +280,8 @@ class _Merge:
         edit, present, before = self._edit, Rows(), Rows()
         if space in self._old_spaces:
             present = yield from rows_in(self._contents.spaces, self._origin, space)
-            before = yield from _rows_of(edit.last_file, self._origin, space)
-        writes = yield from _differences(present, before, self._origin, space)
+            before = yield from file_rows(edit.last_file, self._origin, space)
+        writes = yield from written_rows(present, before, self._origin, space)
         if space not in self._new_spaces:
             yield from self._set_aside(space, writes, {}, {}, {})
             self._merged.cut_off.update(item_spaces(self._origin, space) if writes else ())
@@ -320,7 +327,7 @@ class _Merge:
     def _file_rows(self, space: Space) -> Steps[Rows]:
         edit = self._edit
         has_them = edit.file.schema.is_writable(space) and self._schema.is_writable(space)
-        return _rows_of(edit.file if has_them else edit.given, self._schema, space)
+        return file_rows(edit.file if has_them else edit.given, self._schema, space)
 
     def _rows_of_what_is_new(self, space: Space) -> Steps[Rows]:
         """Return the rows that a version which keeps the present entries takes from its own document."""
@@ -477,7 +484,7 @@ class _Merge:
     ) -> Steps[None]:
         """Keep for an undo each write that is discarded, or that the new file makes too."""
         aside, discarded = Differences(), 0
-        is_ranked = space in self._new_spaces and _is_ranked(self._schema, space)
+        is_ranked = space in self._new_spaces and has_ranks(self._schema, space)
         for key, written in writes.items():
             if self._step.is_full_after(None):
                 yield
@@ -487,7 +494,7 @@ class _Merge:
                 const = self._const_rows.get(space, {}).get(new_key)
                 is_whole &= const is None or (written is not None and written.body == const.body)
                 stays = is_whole and are_alike(row, rows.get(new_key))
-                if stays and _is_written(rows.get(new_key), file.get(new_key), is_ranked=is_ranked):
+                if stays and differs_from_file(rows.get(new_key), file.get(new_key), is_ranked=is_ranked):
                     continue
             else:
                 stays = written is None
@@ -546,7 +553,7 @@ class _Merge:
 
     def _ranks(self, space: Space, rows: Rows, present: Rows, before: Rows, file: Rows) -> Steps[Rows]:
         """Return the rows whose order holds: the present ones, unless the file changes it or adds to them."""
-        if not _is_ranked(self._schema, space) or space not in self._old_spaces:
+        if not has_ranks(self._schema, space) or space not in self._old_spaces:
             return file
         now, earlier = Rows(), Rows()
         for old, new in ((present, now), (before, earlier)):
@@ -591,64 +598,5 @@ def _row_in(held: Items, key: bytes) -> Row | None:
     return Row(items.order_in(held[key]), items.body_in(held[key])) if key in held else None
 
 
-def _rows_of(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
-    """Return those of a file's rows that a version has a place for. The file may be for another program."""
-    if not file.schema.can_hold(space) or file.schema.is_writable(space) != schema.is_writable(space):
-        return {}
-    rows = yield from rows_in(file.base, file.schema, space)
-    follower = Follower(file.schema, schema, drops_arguments=True)
-    if file.schema is schema or follower.changes_nothing(space):
-        return rows
-    followed, step = {}, items.Step(ITEMS_IN_A_STEP)
-    for key, row in rows.items():
-        if step.is_full_after(row.body):
-            yield
-        with contextlib.suppress(CannotFollowError):
-            new_key, rates = follower.key(space, key), row.rates if rates_table(schema, space) else None
-            followed[new_key] = Row(row.order, follower.body(space, new_key, row.body), rates)
-    return dict(list(followed.items())[: schema.capacity(item_spaces(schema, space)[0])])
-
-
-def _unconverted_items(file: Catalog, schema: Schema, space: Space) -> dict[Space, Items] | None:
-    """Return a file's items for a space, or None if a version might have to convert or leave out some."""
-    given = {each: held for each in item_spaces(file.schema, space) if (held := file.base.get(each))}
-    return given if not given or _follows_unchanged(file.schema, schema, space) else None
-
-
-def _follows_unchanged(origin: Schema, schema: Schema, space: Space) -> bool:
-    return all(map(Follower(origin, schema).changes_nothing, item_spaces(origin, space)))
-
-
 def _size_bytes(contents: Contents) -> int:
     return sum(sum(map(len, held)) + sum(map(len, held.values())) for held in contents.spaces.values())
-
-
-def _is_ranked(schema: Schema, space: Space) -> bool:
-    """Say whether the order of a space's rows can decide which one a packet meets."""
-    return space.kind is Kind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
-
-
-def _is_written(row: Row | None, in_the_file: Row | None, *, is_ranked: bool) -> bool:
-    """A row that was deleted and inserted again differs from the file's by its rank."""
-    is_inserted = row is not None and row.order >= FIRST_WRITTEN_ORDER
-    return (is_ranked and is_inserted) or not are_alike(row, in_the_file)
-
-
-def _differences(present: Rows, file: Rows, schema: Schema, space: Space) -> Steps[Differences]:
-    """Return the written rows. A const entry differs only by rates."""
-    if not present and not file:
-        return {}
-    is_writable = schema.is_writable(space)
-    is_ranked = _is_ranked(schema, space)
-    differences: Differences = dict.fromkeys(sorted(file.keys() - present.keys())) if is_writable else {}
-    step = items.Step(ITEMS_IN_A_STEP)
-    for key, row in present.items():
-        if step.is_full_after(row.body):
-            yield
-        if not is_writable:
-            differs = row.rates is not None
-        else:
-            differs = _is_written(row, file.get(key), is_ranked=is_ranked)
-        if differs:
-            differences[key] = row
-    return differences

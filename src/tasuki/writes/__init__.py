@@ -3,6 +3,10 @@
 ```
 writer        the state machine: saves, feeds, answers and compaction, for all deployments
 deployment    one deployment's entries and revisions
+requests      a write as it is asked for, and as it is answered
+replaying     the entries that a log leaves of a base
+two_banks     the room in tables that hold two versions' rows
+sharded       a log as the switches of a sharded table need it
 versions      a write, applied to every version that still serves
 feeding       which host is sent what, and which revision is live
 log           the records, their keys in the store, and how they are compacted
@@ -10,9 +14,10 @@ rates         how fast a tenant may write
 ```
 """
 
-from tasuki.writes.deployment import DeploymentWrites, Kept, Repeatable, Write, Written
+from tasuki.writes.deployment import DeploymentWrites, Kept
 from tasuki.writes.log import compact, origin_of
 from tasuki.writes.rates import Rates
+from tasuki.writes.requests import Repeatable, Write, Written
 from tasuki.writes.writer import Writer
 
 __all__ = [

@@ -3,82 +3,31 @@
 import itertools
 import math
 from collections import defaultdict, deque
-from collections.abc import Generator, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Generator, Iterator, Mapping
+from dataclasses import dataclass
 
 from msgspec import structs
 
-from tasuki.digests import digest
-from tasuki.entries import Catalog, Change, Contents, Kind, Rejection, Schema, Space, View
-from tasuki.entries.items import ORDER_BITS, Step, decode_changes, encode, has_idle_timeout, has_sources
+from tasuki.entries import Catalog, Change, Contents, Rejection, Schema, Space, View
+from tasuki.entries.items import ORDER_BITS, encode, has_idle_timeout
 from tasuki.entries.merging import Edit, Merged, merge
-from tasuki.entries.rows import Items
-from tasuki.entries.runs import Checked, Run
+from tasuki.entries.runs import Run
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import Head, Receipt, Stored
-from tasuki.writes.versions import JointTransaction, TwoBanks, Version
+from tasuki.writes.replaying import log_without, replay
+from tasuki.writes.requests import Repeatable, Write, Written
+from tasuki.writes.two_banks import TwoBanks, shared_tables
+from tasuki.writes.versions import JointTransaction, Version
 
 KEPT_RECEIPTS = 256
 """Beyond those whose writes are not yet compacted."""
 _KEEP_PROGRESS_S = 60.0
-_CHANGES_IN_A_STEP = 2000
 
 StoreChanges = dict[str, bytes | None]
-
-
-@dataclass(frozen=True, slots=True)
-class Repeatable:
-    """A request that has an idempotency key, by the digests of that key and of what was sent."""
-
-    key: str
-    request: str
-
-    @classmethod
-    def of(cls, key: str | None, sent: bytes) -> "Repeatable | None":
-        return cls(digest(key.encode()), digest(sent)) if key else None
-
-    @property
-    def name(self) -> str:
-        return digest(f"{self.key} {self.request}".encode())
-
-
-@dataclass(frozen=True, slots=True)
-class Write:
-    """`updates` were checked against the latest schema. One that `is_a_trial` is judged, and changes nothing.
-
-    `places` has each update's place in its request, if that is not its index. `progress` goes in its receipt.
-    """
-
-    updates: Checked
-    atomic: bool = True
-    repeatable: Repeatable | None = None
-    places: Sequence[int] | None = None
-    progress: bytes = b""
-    leaves_cells: bool = False
-    """Its request goes on to set counters or registers."""
-    is_a_trial: bool = False
-    claim: str = ""
-    """A trial that passes has other writes wait for the one with the same claim."""
-    where_reachable: bool = False
-    """Its answer does not wait for ports that are cut off, and names them."""
-
-
-@dataclass(frozen=True, slots=True)
-class Written:
-    """`rejections` are by the update's place in its request. An atomic write stops at the first."""
-
-    version: int
-    revision: int
-    rejections: Mapping[int, Rejection] = field(default_factory=dict)
-    progress: bytes = b""
-    is_a_predecessors: bool = False
-    """It was made to a deleted deployment of the same name."""
-    unreachable_ports: tuple[int, ...] = ()
-    """Packets that enter at these ports may not meet it yet."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -249,22 +198,7 @@ class DeploymentWrites:
             self._versions = list(versions.values())
 
     def _replay(self, lineage: int, catalog: Catalog) -> Generator[None, None, Contents]:
-        return self.replay(catalog, self._all_records(lineage))
-
-    @staticmethod
-    def replay(
-        catalog: Catalog, records: list[Record], known: Mapping[Space, Items] | None = None
-    ) -> Generator[None, None, Contents]:
-        """Work out the entries that a log leaves of a base. Those of some plain spaces may be `known`."""
-        contents, known = Contents(), known or {}
-        for space, held in {**catalog.base, **known}.items():
-            yield from contents.fill(space, held)
-        for record in records:
-            for space, encoded in record.changes.items():
-                if space not in known:
-                    yield from _replay_changes(space, decode_changes(encoded), contents)
-            yield
-        return contents
+        return replay(catalog, self._all_records(lineage))
 
     def _all_records(self, lineage: int) -> list[Record]:
         records = list(self.logs[lineage].records) if lineage in self.logs else []
@@ -291,7 +225,7 @@ class DeploymentWrites:
         present = [self._held_by(release.build) for release in releases]
         found = []
         for one, other in itertools.combinations(present, 2):
-            found += _shared_tables(one, other)
+            found += shared_tables(one, other)
         for build, catalog in coming:
             if all(build.lineage != release.build.lineage for release in releases):
                 found += yield from self._beside_the_present(build, catalog, present)
@@ -323,7 +257,7 @@ class DeploymentWrites:
         merged = self._opened.get(build.lineage) if self._coming else None
         contents = merged.contents if merged else (yield from self._replay(build.lineage, catalog))
         for other in present:
-            found += _shared_tables((build, catalog.schema, contents), other)
+            found += shared_tables((build, catalog.schema, contents), other)
         return found
 
     # Keeping entries through an edit
@@ -373,13 +307,13 @@ class DeploymentWrites:
             return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
 
         if merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
-            records = yield from _without(self._log_of(lineage), merged.cut_off, merged.patched)
+            records = yield from log_without(self._log_of(lineage), merged.cut_off, merged.patched)
             lineage = self._branch(lineage, schema, records)
             self._opened[lineage] = _Opened(merged.catalog, Contents())
             if merged.rewritten:
                 self._note(log.revision_after(self.revision), {lineage: merged.rewritten})
             known = {space: merged.result.spaces[space] for space in merged.large_spaces}
-            contents = yield from self.replay(merged.catalog, self._all_records(lineage), known)
+            contents = yield from replay(merged.catalog, self._all_records(lineage), known)
             self._opened[lineage] = _Opened(merged.catalog, contents)
         self._coming = lineage, schema
         return lineage
@@ -601,53 +535,3 @@ def _apply_all(
                     return rejections
             index += 1
     return rejections
-
-
-def _replay_changes(space: Space, changes: list[Change], contents: Contents) -> Generator[None, None, None]:
-    step = Step(_CHANGES_IN_A_STEP)
-    for start in range(0, len(changes), _CHANGES_IN_A_STEP):
-        some = changes[start : start + _CHANGES_IN_A_STEP]
-        plain = {each.key: each.value for each in some if each.value and not has_sources(each.value)}
-        if len(plain) == len(some) and contents.is_plain(space):
-            olds = list(map(contents.spaces[space].get, plain))
-            contents.put_all(space, list(plain), list(plain.values()), olds)
-            yield
-            continue
-        for change in some:
-            if step.is_full_after(change.value, contents.put(space, change.key, change.value)):
-                yield
-
-
-def _shared_tables(
-    one: tuple[Build, Schema, Contents], other: tuple[Build, Schema, Contents]
-) -> list[TwoBanks]:
-    """List the tables whose switches hold the entries of both of two builds, with their rows uncounted."""
-    (build, schema, contents), (other_build, _, other_contents) = one, other
-    if build.lineage == other_build.lineage:
-        return []
-    names, other_segments = set[str](), {segment.id for segment in other_build.chain.segments}
-    for segment in build.chain.segments:
-        if segment.id in other_segments:
-            names.update(build.sharding.whole_name(table.name) for table in segment.needs.tables)
-    spaces = [Space(Kind.ROW, name) for name in sorted(names & schema.tables.keys())]
-    banks = [TwoBanks(space, schema.capacity(space), contents, other_contents) for space in spaces]
-    for each in banks:
-        if shards := build.sharding.tables.get(each.space.name):
-            each.capacity_if_unlike = shards.rows_each
-    return banks
-
-
-def _without(
-    records: list[Record], spaces: set[Space], keys: Mapping[Space, set[bytes]]
-) -> Generator[None, None, list[Record]]:
-    """Return a log without its changes to some spaces, and to some keys of others."""
-    kept = []
-    for record in records:
-        changes = {space: each for space, each in record.changes.items() if space not in spaces}
-        for space in changes.keys() & keys.keys():
-            others = [each for each in decode_changes(changes.pop(space)) if each.key not in keys[space]]
-            changes |= {space: encode(others)} if others else {}
-            yield
-        if changes:
-            kept.append(Record(record.revision, changes))
-    return kept

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from msgspec import structs
@@ -24,10 +24,10 @@ from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in, value_of
-from tasuki.entries.packed import keys_that_differ
 from tasuki.entries.rows import rates_table
 from tasuki.entries.runs import Run
 from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.writes.two_banks import TwoBanks, take_room
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
@@ -56,32 +56,6 @@ class Version:
     contents: Contents
     is_older: bool = True
     """An older version does without an argument that it has no parameter for. A coming one would lose it."""
-
-
-@dataclass(slots=True, eq=False)
-class TwoBanks:
-    """A table of a segment that two lineages share. Its switches hold the `size` distinct rows of both."""
-
-    space: Space
-    capacity: int
-    one: Contents
-    other: Contents
-    size: int = 0
-    capacity_if_unlike: int | None = None
-    """A sharded table has only one shard's room for two lineages that differ, since any shard may be full."""
-
-    def count(self) -> Generator[None, None, None]:
-        self.size = len(self.one.spaces[self.space])
-        for keys in keys_that_differ(self.other.spaces[self.space], self.one.spaces[self.space]):
-            self.size += len(keys)
-            yield
-        fewer = min(len(self.one.spaces[self.space]), len(self.other.spaces[self.space]))
-        if self.capacity_if_unlike and self.size > fewer:
-            self.capacity = self.capacity_if_unlike
-
-    def rows_for(self, key: bytes) -> int:
-        values = self.one.get(self.space, key), self.other.get(self.space, key)
-        return len({body_in(value) for value in values if value is not None})
 
 
 class JointTransaction:
@@ -147,7 +121,7 @@ class JointTransaction:
         if self._others and not rejection:
             rejection = yield from self._refresh_others()
         if rows_before and not rejection:
-            rejection = _take_room(rows_before, keys)
+            rejection = take_room(rows_before, keys)
         for transaction, mark in zip(self._transactions.values(), marks, strict=True):
             if rejection:
                 yield from transaction.roll_back(mark)
@@ -357,15 +331,3 @@ class JointTransaction:
 
 def _does_not_fit(version: Version, why: str) -> Rejection:
     return Rejection(Code.FAILED_PRECONDITION, f"it does not fit {version.label}: {why}")
-
-
-def _take_room(rows_before: Mapping[TwoBanks, int], keys: Mapping[TwoBanks, bytes]) -> Rejection | None:
-    """Count what an update has added to the tables that hold two banks, unless one has no room for it."""
-    growth = {banks: banks.rows_for(keys[banks]) - before for banks, before in rows_before.items()}
-    for banks, more in growth.items():
-        if more > 0 and banks.size + more > banks.capacity:
-            why = f"{banks.space} is full while it holds the rows of two versions, until the rollout ends"
-            return Rejection(Code.RESOURCE_EXHAUSTED, why)
-    for banks, more in growth.items():
-        banks.size += more
-    return None

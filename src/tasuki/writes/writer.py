@@ -1,6 +1,6 @@
 """The leader's writes as one state machine, beside the reconciler and never waiting for it.
 
-It does no I/O and has no clock. `control/entries.py` drives it with a store and sockets, and the simulator
+It does no I/O and has no clock. `control/writing.py` drives it with a store and sockets, and the simulator
 with neither. Call its methods as things happen, and then `advance`.
 
 One `Save` is under way at a time, and takes in all that any tenant has written since the last. No switch and
@@ -19,8 +19,9 @@ from tasuki.rollout import Generation, Situation, Stage, buffers_begun_packets
 from tasuki.rollout.indexed import differences
 from tasuki.rollout.plans import Plan, plans_of
 from tasuki.writes import log
-from tasuki.writes.deployment import DeploymentWrites, Repeatable, StoreChanges, Written
+from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 from tasuki.writes.log import Log
+from tasuki.writes.requests import Repeatable, Written
 from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0

@@ -1,8 +1,9 @@
 """Questions that the stored state alone cannot answer: they need a blob, a switch or a solver process."""
 
-from tasuki.control.inspection.arrays import read_counters, read_registers
+from tasuki.control.inspection.arrays import read_counters
 from tasuki.control.inspection.captures import capture
 from tasuki.control.inspection.drops import sample_drops, send_packet
+from tasuki.control.inspection.registers import read_registers
 from tasuki.control.inspection.splits import explain, explain_proposal, graph, grown_values
 from tasuki.control.inspection.traces import trace
 from tasuki.control.inspection.trials import (

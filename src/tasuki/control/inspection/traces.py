@@ -18,8 +18,8 @@ from msgspec import structs
 
 from tasuki import api, p4
 from tasuki.control.inspection import answers
-from tasuki.control.inspection.arrays import clock_lag_us, read_pages
 from tasuki.control.inspection.narration import Narrator
+from tasuki.control.inspection.registers import clock_lag_us, read_pages
 from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
 from tasuki.control.leader import Leader

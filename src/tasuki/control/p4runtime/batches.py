@@ -21,7 +21,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
-from tasuki.control.inspection import arrays
+from tasuki.control.inspection import arrays, registers
 from tasuki.control.p4runtime import configs, framing, numbering
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
@@ -454,13 +454,13 @@ async def _write_entries(switch: Switch, batch: _Batch, how: Write) -> None:
 
 
 async def _write_registers(switch: Switch, batch: _Batch, request: str) -> None:
-    by_register: dict[str, dict[int, arrays.RegisterWrite]] = {}
+    by_register: dict[str, dict[int, registers.RegisterWrite]] = {}
     for position, plan in batch.plans.items():
         if plan.register:
             by_register.setdefault(plan.register.name, {})[position] = plan.register
     for name, writes in by_register.items():
         try:
-            await arrays.write_register(
+            await registers.write_register(
                 switch.leader, switch.deployment, name, list(writes.values()), request=request
             )
         except (NotFoundError, ConflictError) as error:

@@ -16,6 +16,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import p4
 from tasuki.control.inspection import arrays as cells
+from tasuki.control.inspection import registers
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
@@ -44,7 +45,7 @@ class Plan:
     update: Update | None = None
     after: Callable[[View], None] | None = None
     counter: cells.CounterWrite | None = None
-    register: cells.RegisterWrite | None = None
+    register: registers.RegisterWrite | None = None
     twin: Update | None = None
     settings: p4.Settings | None = None
 
@@ -450,7 +451,7 @@ def _plan_register(pipeline: Pipeline, verb: Verb, message: p4r.RegisterEntry) -
     register = by_id(pipeline.registers, message.register_id, "register")
     index, value = arrays.read_index(register, message), arrays.read_value(register, message.data)
     indexes = arrays.cells_to_write(register, index, is_zero=not value)
-    return Plan(register=cells.RegisterWrite(register.name, indexes, value))
+    return Plan(register=registers.RegisterWrite(register.name, indexes, value))
 
 
 async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIterator[p4r.Entity]:
@@ -458,10 +459,12 @@ async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIte
     for register in chosen(reader.pipeline.registers, wanted.register_id, "register"):
         indexes = arrays.cells_to_read(register, wanted)
         try:
-            wanted_cells = cells.cells_to_read(switch.leader.state, switch.deployment, register.name, indexes)
+            wanted_cells = registers.cells_to_read(
+                switch.leader.state, switch.deployment, register.name, indexes
+            )
         except ConflictError as error:
             raise GRPCError(Status.FAILED_PRECONDITION, str(error)) from None
-        async for index, value in cells.each_cell(switch.leader, switch.deployment, wanted_cells):
+        async for index, value in registers.each_cell(switch.leader, switch.deployment, wanted_cells):
             data = arrays.write_value(register, value)
             message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
             yield p4r.Entity(register_entry=message)

@@ -1,0 +1,357 @@
+"""A program's registers, by their names in its source. Each slice has one owner, which is asked."""
+
+import asyncio
+import bisect
+import contextlib
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Container,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
+from dataclasses import dataclass, replace
+from functools import lru_cache
+from typing import TypeVar
+
+from tasuki import api
+from tasuki.control.callers import commit_guard
+from tasuki.control.leader import Leader
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
+from tasuki.forwarding.pages import changed_presets, presets_of
+from tasuki.p4 import presets_in_bank
+from tasuki.rollout import (
+    Build,
+    Deployment,
+    Situation,
+    State,
+    stopping,
+)
+from tasuki.rollout.router import holders_of
+from tasuki.shards import Sharding, Slice
+from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
+
+LONGEST_WAIT_FOR_AN_OWNER_S = 10.0
+_FILLED_IN_ONE_ORDER = 1 << 16
+_COST_OF_A_FILL = 64
+"""In words."""
+_MOST_WORDS_IN_AN_ANSWER = 1 << 16
+"""The page that goes beyond this is the last."""
+_RETRY_AFTER_S = 0.02
+
+Answer = TypeVar("Answer")
+
+
+@dataclass(frozen=True, slots=True)
+class RegisterWrite:
+    """Gives some cells a value. With no `cells`, the whole array is cleared."""
+
+    name: str
+    cells: range | None
+    value: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class SomeCells:
+    """Some `indexes` of a slice that begins at `first_cell`. With no register, they are all 0."""
+
+    register: Register | None
+    first_cell: int
+    indexes: range
+
+
+async def read_registers(
+    leader: Leader, deployment: Deployment, *, only: str | None = None, start: int = 0
+) -> list[api.Register]:
+    """Read the registers that serve, from cell `start` on, until the answer is full."""
+    serving = await _serving(leader, deployment)
+    names = [name for name in dict.fromkeys(each.array for each in serving) if only in (None, name)]
+    if only is not None and not names:
+        raise NotFoundError(f"The version of {deployment.name} that serves has no register {only!r}.")
+    found, room_words = [], _MOST_WORDS_IN_AN_ANSWER
+    for name in names:
+        slices = {each.first_cell: serving[each] for each in sorted(serving) if each.array == name}
+        cells: dict[int, int] = {}
+        next_index = start
+        for first, register in slices.items():
+            while next_index < first + register.size and room_words > 0:
+                among = range(max(next_index - first, 0), register.size)
+                page = await _next_page(leader, deployment, register, among)
+                nonzero = page.nonzero(register.shape) if page else {}
+                cells.update((first + index, value) for index, value in nonzero.items())
+                room_words -= len(nonzero) * cell_words(register.width_bits)
+                next_index = first + (page.stop if page else register.size)
+        owners = dict.fromkeys(_owner(leader.situation(), deployment, each) for each in slices.values())
+        size = first + register.size
+        found.append(
+            api.Register(
+                name=name,
+                width_bits=register.width_bits,
+                size=size,
+                owner=None if None in owners else ", ".join(map(str, owners)),
+                cells=cells,
+                next_index=next_index if next_index < size else None,
+            )
+        )
+    return found
+
+
+def _by_slice(build: Build) -> dict[Slice, Register]:
+    """Return the registers that a build's switches hold."""
+    held = (register for segment in build.chain.segments for register in segment.registers)
+    return {build.sharding.slice_of(register.name): register for register in held}
+
+
+async def _serving(leader: Leader, deployment: Deployment) -> dict[Slice, Register]:
+    """Return the registers that a packet would meet now, whatever later version is on its way.
+
+    A deployment that is starting again is given a moment, so that it never seems to have none.
+    """
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    while time.monotonic() < deadline_s:
+        situation = leader.situation()
+        state, current = situation.state, situation.state.current(deployment.id)
+        if current and (release := state.release(current.release)):
+            return _by_slice(release.build)
+        if not state.deployments.get(deployment.id, deployment).is_interrupted:
+            return {}
+        if state.stop and not stopping.has_restarted(situation):
+            raise ConflictError("The cluster is stopped. Registers can be read once it has started again.")
+        await asyncio.sleep(_RETRY_AFTER_S)
+    raise UnavailableError(f"The registers of {deployment.name} can be read once it has started again.")
+
+
+async def read_pages(leader: Leader, deployment: Deployment, register: Register) -> list[Page]:
+    """Return all of a register in which any cell was ever written."""
+    pages, start = [], 0
+    while page := await _next_page(leader, deployment, register, range(start, register.size)):
+        pages.append(page)
+        start = page.stop
+    return pages
+
+
+async def clock_lag_us(leader: Leader, deployment: Deployment, register: Register) -> int:
+    """Return how far the clock of a register's owner is behind this machine's."""
+
+    async def ask(owner: str, generation: int) -> int:
+        asked_us = time.monotonic_ns() // 1000
+        answer = await leader.fleet.read_page(owner, OwnerQuery(register.id, generation, 0, 1))
+        answered_us = time.monotonic_ns() // 1000
+        # The least that the answer proves, which on one machine is none.
+        return min(max(answer.now_us, asked_us), answered_us) - answer.now_us
+
+    return await _ask_owner(leader, deployment, register, ask)
+
+
+def cells_to_read(state: State, deployment: Deployment, name: str, indexes: range) -> list[SomeCells]:
+    """Find the registers that have some of the latest version's cells.
+
+    During a pause they are those that serve. Raises ConflictError if those have no such cells.
+    """
+    build, serving = _latest_build(state, deployment), _serving_in_a_pause(state, deployment)
+    declared, found = {build.sharding.slice_of(each.name): each for each in build.registers}, []
+    for own, cells in build.sharding.slices_with(name, indexes):
+        source = latest = declared.get(own)
+        if serving is not None and latest and (own in serving or latest not in build.unused_registers):
+            source = serving.get(own)
+            if source is None or source.width_bits > latest.width_bits or cells.stop > source.size:
+                raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
+        found.append(SomeCells(source, own.first_cell, cells))
+    return found
+
+
+async def each_cell(
+    leader: Leader, deployment: Deployment, wanted: Iterable[SomeCells]
+) -> AsyncIterator[tuple[int, int]]:
+    """Yield the index and the value of some cells. A page is read only once the last has been taken."""
+    for some in wanted:
+        async for index, value in _each_cell_of(leader, deployment, some.register, some.indexes):
+            yield some.first_cell + index, value
+
+
+async def _each_cell_of(
+    leader: Leader, deployment: Deployment, register: Register | None, indexes: range
+) -> AsyncIterator[tuple[int, int]]:
+    start = indexes.start
+    if register and (stored := await _stored_cells(leader, deployment, register)) is not None:
+        for index in indexes:
+            yield index, stored(index)
+        return
+    while start < indexes.stop:
+        page = register and await _next_page(leader, deployment, register, range(start, indexes.stop))
+        values, stop = (page.nonzero(register.shape), page.stop) if register and page else ({}, indexes.stop)
+        for index in range(start, stop):
+            yield index, values.get(index, 0)
+        start = stop
+
+
+async def _stored_cells(
+    leader: Leader, deployment: Deployment, register: Register
+) -> Callable[[int], int] | None:
+    """Return how to look up the cells of a register that is only declared, or None if a switch owns them."""
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    while time.monotonic() < deadline_s:
+        state = leader.state
+        build, current = (
+            state.target(state.deployments.get(deployment.id, deployment)).build,
+            state.current(deployment.id),
+        )
+        if register not in build.unused_registers or (current and register.id in current.routing.holders):
+            return None
+        if (
+            current is None or register.id not in current.keepers
+        ):  # Else its last writes are yet to be stored.
+            pages = state.saved_cells.get(register.id, ())
+            bank = await leader.blobs.get(build.unused_presets) if build.unused_presets else b"{}"
+            return _looking_up(pages, register, presets_in_bank(bank).get(register.name, {}))
+        await asyncio.sleep(_RETRY_AFTER_S)
+    raise UnavailableError(f"The cells of register {register.name!r} have yet to be stored.")
+
+
+def _looking_up(
+    pages: Sequence[Page], register: Register, presets: Mapping[int, int]
+) -> Callable[[int], int]:
+    """Show stored cells as a switch would have them once it took them up. One page is open at a time."""
+    wanted = presets_of(presets)
+
+    @lru_cache(maxsize=1)
+    def opened(number: int) -> tuple[Mapping[int, int], Container[int]]:
+        span = pages[number].unpacked().cast(register.shape)
+        return span.nonzero(), changed_presets(span.presets, wanted)
+
+    def look_up(index: int) -> int:
+        number = bisect.bisect_right(pages, index, key=lambda page: page.start) - 1
+        if number < 0 or index >= pages[number].stop:
+            return presets.get(index, 0)
+        values, newly_preset = opened(number)
+        return (presets if index in newly_preset else values).get(index, 0)
+
+    return look_up
+
+
+async def _next_page(leader: Leader, deployment: Deployment, register: Register, among: range) -> Page | None:
+    """Read at the owner once it has every write, so that a hand-over never shows as an empty register."""
+
+    async def ask(owner: str, generation: int) -> Page | None:
+        query = OwnerQuery(register.id, generation, among.start, among.stop)
+        return (await leader.fleet.read_page(owner, query)).page
+
+    return await _ask_owner(leader, deployment, register, ask)
+
+
+async def write_register(
+    leader: Leader, deployment: Deployment, name: str, writes: Sequence[RegisterWrite], *, request: str = ""
+) -> None:
+    """Write at the owner, as a packet would. Raises NotFoundError if no switch holds the register.
+
+    Raises ConflictError if a version that a pause holds back changes it.
+
+    Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
+    the owner passes over the pieces that were just written for an earlier leader, by whichever owner.
+    """
+    build, serving = _latest_build(leader.state, deployment), _serving_in_a_pause(leader.state, deployment)
+    latest, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
+    if not by_slice.keys() <= latest.keys():
+        raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
+    if serving is not None and any(serving.get(own) != latest[own] for own in by_slice):
+        raise ConflictError(f"Register {name!r} changes with a version that a pause holds back.")
+    for own, its_writes in by_slice.items():
+        await _write_slice(leader, deployment, latest[own], its_writes, request or secrets.token_hex(16))
+
+
+def _writes_by_slice(
+    sharding: Sharding, name: str, writes: Sequence[RegisterWrite]
+) -> Mapping[Slice, Sequence[RegisterWrite]]:
+    if name not in sharding.arrays:
+        return {Slice(name, 0): writes}
+    found = defaultdict(list)
+    for write in writes:
+        for own, cells in sharding.slices_with(name, write.cells or range(sharding.arrays[name].size)):
+            found[own].append(replace(write, cells=cells))
+    return found
+
+
+async def _write_slice(
+    leader: Leader, deployment: Deployment, register: Register, writes: Sequence[RegisterWrite], request: str
+) -> None:
+    piece: list[Fill] = []
+    pieces_done = 0
+
+    async def order(owner: str, generation: int) -> None:
+        commit_guard()(leader.state)
+        if _is_about_to_change(leader.state, deployment, register):
+            raise UnavailableError("The version that the write was made for does not serve yet.")
+        once, now_s = f"{request[-24:]} {pieces_done}", time.time()
+        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once, now_s))
+
+    filled = 0
+    for fill in _fills(register, writes):
+        piece.append(fill)
+        filled += (fill.stop - fill.start) * cell_words(register.width_bits) + _COST_OF_A_FILL
+        if filled >= _FILLED_IN_ONE_ORDER:
+            await _ask_owner(leader, deployment, register, order)
+            piece, filled, pieces_done = [], 0, pieces_done + 1
+    if piece:
+        await _ask_owner(leader, deployment, register, order)
+
+
+def _is_about_to_change(state: State, deployment: Deployment, register: Register) -> bool:
+    """Say whether the latest version has this register, and the one that serves has another form of it."""
+    serving = state.release(state.deployments.get(deployment.id, deployment).serving)
+    is_the_latest = register in _by_slice(_latest_build(state, deployment)).values()
+    return is_the_latest and serving is not None and register not in serving.build.registers
+
+
+def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:
+    """Yield the writes in parts of at most a page, but none that a later one to every cell overwrites."""
+    step, first_that_counts = cells_in_a_page(register.width_bits), 0
+    for position, write in enumerate(writes):
+        if write.cells is None or write.cells == range(register.size):
+            first_that_counts = position
+    for write in writes[first_that_counts:]:
+        cells = write.cells or range(register.size)
+        for start in range(cells.start, cells.stop, step):
+            yield Fill(start, min(start + step, cells.stop), f"{write.value:x}")
+
+
+def _serving_in_a_pause(state: State, deployment: Deployment) -> dict[Slice, Register] | None:
+    """Return the registers that serve, if a pause holds the latest version back."""
+    deployment = state.deployments.get(deployment.id, deployment)
+    serving = state.release(deployment.serving)
+    if serving is None or not deployment.paused or serving.version == deployment.version:
+        return None
+    return _by_slice(serving.build)
+
+
+def _latest_build(state: State, deployment: Deployment) -> Build:
+    return state.target(state.deployments.get(deployment.id, deployment)).build
+
+
+def _owner(situation: Situation, deployment: Deployment, register: Register) -> str | None:
+    holders = holders_of(situation, situation.state.current(deployment.id)).get(register.id)
+    return holders[0] if holders else None
+
+
+async def _ask_owner(
+    leader: Leader, deployment: Deployment, register: Register, ask: Callable[[str, int], Awaitable[Answer]]
+) -> Answer:
+    """Wait while the register has no owner: it is being handed over, repaired or rolled out.
+
+    `ask` is given the owner, and the generation of which it is that.
+    """
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    while time.monotonic() < deadline_s:
+        situation = leader.situation()
+        current = situation.state.current(deployment.id)
+        if current and (owner := _owner(situation, deployment, register)):
+            with contextlib.suppress(ConflictError, UnavailableError):
+                return await ask(owner, current.number)
+        await asyncio.sleep(_RETRY_AFTER_S)
+    raise UnavailableError(f"Register {register.name!r} has no owner at present, or its standby lags.")

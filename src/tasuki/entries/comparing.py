@@ -1,0 +1,84 @@
+"""Compares a version's present rows with a file's, which may be for another program."""
+
+import contextlib
+
+from tasuki.entries import items
+from tasuki.entries.catalog import Catalog
+from tasuki.entries.following import Follower
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, Kind, Space
+from tasuki.entries.rows import (
+    ITEMS_IN_A_STEP,
+    SESSIONS,
+    Items,
+    Row,
+    Rows,
+    Steps,
+    are_alike,
+    item_spaces,
+    rates_table,
+    rows_in,
+)
+from tasuki.entries.schema import Schema
+from tasuki.p4.key_conversion import CannotFollowError
+
+Differences = dict[bytes, Row | None]
+"""Rows by key. None stands for a row that is deleted."""
+
+
+def file_rows(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
+    """Return those of a file's rows that a version has a place for. The file may be for another program."""
+    if not file.schema.can_hold(space) or file.schema.is_writable(space) != schema.is_writable(space):
+        return {}
+    rows = yield from rows_in(file.base, file.schema, space)
+    follower = Follower(file.schema, schema, drops_arguments=True)
+    if file.schema is schema or follower.changes_nothing(space):
+        return rows
+    followed, step = {}, items.Step(ITEMS_IN_A_STEP)
+    for key, row in rows.items():
+        if step.is_full_after(row.body):
+            yield
+        with contextlib.suppress(CannotFollowError):
+            new_key, rates = follower.key(space, key), row.rates if rates_table(schema, space) else None
+            followed[new_key] = Row(row.order, follower.body(space, new_key, row.body), rates)
+    return dict(list(followed.items())[: schema.capacity(item_spaces(schema, space)[0])])
+
+
+def unconverted_items(file: Catalog, schema: Schema, space: Space) -> dict[Space, Items] | None:
+    """Return a file's items for a space, or None if a version might have to convert or leave out some."""
+    given = {each: held for each in item_spaces(file.schema, space) if (held := file.base.get(each))}
+    return given if not given or follows_unchanged(file.schema, schema, space) else None
+
+
+def follows_unchanged(origin: Schema, schema: Schema, space: Space) -> bool:
+    return all(map(Follower(origin, schema).changes_nothing, item_spaces(origin, space)))
+
+
+def has_ranks(schema: Schema, space: Space) -> bool:
+    """Say whether the order of a space's rows can decide which one a packet meets."""
+    return space.kind is Kind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
+
+
+def differs_from_file(row: Row | None, in_the_file: Row | None, *, is_ranked: bool) -> bool:
+    """A row that was deleted and inserted again differs from the file's by its rank."""
+    is_inserted = row is not None and row.order >= FIRST_WRITTEN_ORDER
+    return (is_ranked and is_inserted) or not are_alike(row, in_the_file)
+
+
+def written_rows(present: Rows, file: Rows, schema: Schema, space: Space) -> Steps[Differences]:
+    """Return the written rows. A const entry differs only by rates."""
+    if not present and not file:
+        return {}
+    is_writable = schema.is_writable(space)
+    is_ranked = has_ranks(schema, space)
+    differences: Differences = dict.fromkeys(sorted(file.keys() - present.keys())) if is_writable else {}
+    step = items.Step(ITEMS_IN_A_STEP)
+    for key, row in present.items():
+        if step.is_full_after(row.body):
+            yield
+        if not is_writable:
+            differs = row.rates is not None
+        else:
+            differs = differs_from_file(row, file.get(key), is_ranked=is_ranked)
+        if differs:
+            differences[key] = row
+    return differences

@@ -1,0 +1,56 @@
+"""Works out the entries that a log leaves of a base, and a log without some of its changes."""
+
+from collections.abc import Generator, Mapping
+
+from tasuki.entries import Catalog, Change, Contents, Space
+from tasuki.entries.items import Step, decode_changes, encode, has_sources
+from tasuki.entries.rows import Items
+from tasuki.forwarding.feeds import Record
+
+_CHANGES_IN_A_STEP = 2000
+
+
+def replay(
+    catalog: Catalog, records: list[Record], known: Mapping[Space, Items] | None = None
+) -> Generator[None, None, Contents]:
+    """Work out the entries that a log leaves of a base. Those of some plain spaces may be `known`."""
+    contents, known = Contents(), known or {}
+    for space, held in {**catalog.base, **known}.items():
+        yield from contents.fill(space, held)
+    for record in records:
+        for space, encoded in record.changes.items():
+            if space not in known:
+                yield from _replay_changes(space, decode_changes(encoded), contents)
+        yield
+    return contents
+
+
+def _replay_changes(space: Space, changes: list[Change], contents: Contents) -> Generator[None, None, None]:
+    step = Step(_CHANGES_IN_A_STEP)
+    for start in range(0, len(changes), _CHANGES_IN_A_STEP):
+        some = changes[start : start + _CHANGES_IN_A_STEP]
+        plain = {each.key: each.value for each in some if each.value and not has_sources(each.value)}
+        if len(plain) == len(some) and contents.is_plain(space):
+            olds = list(map(contents.spaces[space].get, plain))
+            contents.put_all(space, list(plain), list(plain.values()), olds)
+            yield
+            continue
+        for change in some:
+            if step.is_full_after(change.value, contents.put(space, change.key, change.value)):
+                yield
+
+
+def log_without(
+    records: list[Record], spaces: set[Space], keys: Mapping[Space, set[bytes]]
+) -> Generator[None, None, list[Record]]:
+    """Return a log without its changes to some spaces, and to some keys of others."""
+    kept = []
+    for record in records:
+        changes = {space: each for space, each in record.changes.items() if space not in spaces}
+        for space in changes.keys() & keys.keys():
+            others = [each for each in decode_changes(changes.pop(space)) if each.key not in keys[space]]
+            changes |= {space: encode(others)} if others else {}
+            yield
+        if changes:
+            kept.append(Record(record.revision, changes))
+    return kept

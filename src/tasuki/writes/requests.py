@@ -1,0 +1,59 @@
+"""A write as it is asked for, and as it is answered."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from tasuki.digests import digest
+from tasuki.entries import Rejection
+from tasuki.entries.runs import Checked
+
+
+@dataclass(frozen=True, slots=True)
+class Repeatable:
+    """A request that has an idempotency key, by the digests of that key and of what was sent."""
+
+    key: str
+    request: str
+
+    @classmethod
+    def of(cls, key: str | None, sent: bytes) -> "Repeatable | None":
+        return cls(digest(key.encode()), digest(sent)) if key else None
+
+    @property
+    def name(self) -> str:
+        return digest(f"{self.key} {self.request}".encode())
+
+
+@dataclass(frozen=True, slots=True)
+class Write:
+    """`updates` were checked against the latest schema. One that `is_a_trial` is judged, and changes nothing.
+
+    `places` has each update's place in its request, if that is not its index. `progress` goes in its receipt.
+    """
+
+    updates: Checked
+    atomic: bool = True
+    repeatable: Repeatable | None = None
+    places: Sequence[int] | None = None
+    progress: bytes = b""
+    leaves_cells: bool = False
+    """Its request goes on to set counters or registers."""
+    is_a_trial: bool = False
+    claim: str = ""
+    """A trial that passes has other writes wait for the one with the same claim."""
+    where_reachable: bool = False
+    """Its answer does not wait for ports that are cut off, and names them."""
+
+
+@dataclass(frozen=True, slots=True)
+class Written:
+    """`rejections` are by the update's place in its request. An atomic write stops at the first."""
+
+    version: int
+    revision: int
+    rejections: Mapping[int, Rejection] = field(default_factory=dict)
+    progress: bytes = b""
+    is_a_predecessors: bool = False
+    """It was made to a deleted deployment of the same name."""
+    unreachable_ports: tuple[int, ...] = ()
+    """Packets that enter at these ports may not meet it yet."""
