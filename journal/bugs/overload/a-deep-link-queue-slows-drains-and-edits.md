@@ -1,5 +1,7 @@
 # Open: one tenant's deep link queue slows a drain, and another tenant's edit
 
+> **Mended in 0.5.0** for one large flow, which is [limited as soon as the queue is deep](../../decisions/waits-that-had-no-end.md).
+
 **Seen.** By the developer of the fixes for load. With one large flow on links of 20 Mbit/s, a drain took 41 s.
 
 **Cause.** A switch is empty only when the routes through it have closed, and those close behind the last packet that waits for one of its

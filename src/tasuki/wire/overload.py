@@ -52,6 +52,10 @@ class Severity(enum.IntEnum):
     """Its excess, and the rest too once the queue has stood for long."""
     FULL = 2
     """All of it, at once, since a node is running out of memory for it."""
+    FLOOD = 3
+    """All of it, at once, at each port that alone could be sending what floods a link.
+
+    In place of a time, the notice has the bytes a second that come for that link."""
 
 
 class GrownPacket(NamedTuple):

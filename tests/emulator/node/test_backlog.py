@@ -1,5 +1,7 @@
 """Which deployments are told to send less, for what they have waiting for one link."""
 
+from collections import Counter
+
 import pytest
 
 from tasuki.emulator.datapath import Rate
@@ -59,6 +61,38 @@ def test_the_queue_of_a_lasting_overload_is_worked_off_and_the_link_stays_full(t
         policer.step(stood_s.get(Severity.STANDING, 0), is_full=Severity.FULL in stood_s)
     assert outbox.size_bytes / capacity.bytes_per_s < 1.5 * DEEP_QUEUE_S
     assert carried == 18_000
+
+
+def queue_behind_one_port(sent_pieces, released_pieces=lambda _: 0):
+    """Runs a port and a link of 10 pieces a tenth. Gives the deepest queue, and how much was shed."""
+    capacity, piece = capacity_of(20, 1), Batch(bytes(25_000), TENTH_OF_A_SECOND.origins)
+    policer = Policer("large", Rate(1e6, 1e6), Rate(1e9, 1e9), mtu_bytes=1500)
+    outbox, backlog, limit, deepest_s, shed = Outbox(), Backlog(), policer.limits[0], 0, 0
+    for tenth in range(600):
+        pieces = min(sent_pieces, round((limit.pps or 1e9) / 250))
+        limit.admitted_pps, limit.has_shed, shed = (
+            250 * pieces,
+            pieces < sent_pieces,
+            shed + sent_pieces - pieces,
+        )
+        for _ in range(pieces + released_pieces(tenth)):
+            outbox.put("large", piece)
+        outbox.take(capacity.bytes_per_s / 10)
+        heard = Counter({each.severity: each.stood_s for each in backlog.look(outbox, capacity, tenth / 10)})
+        policer.step(heard[Severity.STANDING], flood_bytes_per_s=heard[Severity.FLOOD])
+        deepest_s = max(deepest_s, outbox.size_bytes / capacity.bytes_per_s)
+    return deepest_s, shed
+
+
+@pytest.mark.parametrize("times_the_link", [1.5, 2, 4, 8])
+def test_one_large_flow_never_leaves_ten_seconds_of_queue_for_a_drain_to_wait_for(times_the_link):
+    deepest_s, _ = queue_behind_one_port(round(10 * times_the_link))
+    assert deepest_s < 10
+
+
+def test_a_stalls_backlog_that_comes_faster_than_the_port_sends_costs_no_packet():
+    deepest_s, shed = queue_behind_one_port(9, lambda tenth: 100 * (tenth < 20))
+    assert (deepest_s > 3 * DEEP_QUEUE_S, shed) == (True, 0)
 
 
 def test_only_those_who_fill_a_links_memory_are_stopped():

@@ -73,6 +73,19 @@ async def test_a_notice_of_overload_has_the_endpoint_shed_and_count(start_rig, d
     assert rig.counts()["entered"] == rig.counts()["delivered"]
 
 
+async def test_a_port_that_floods_a_link_within_its_demand_is_limited_before_the_queue_is_very_deep(
+    start_rig,
+):
+    """The link takes 50 of these packets a second, and the port sends up to 400."""
+    rig = await start_rig(square(mbps=0.4))
+    await rig.flip(stateless(1, demand_pps=1e4))
+    while not rig.counts()["fabric_overload"]:
+        for _ in range(20):
+            rig.send(Packet(0, 0).frame(1000))
+        await asyncio.sleep(0.05)
+    assert rig.counts()["entered"] < 400 * 0.8 * LONG_OVERLOAD_S
+
+
 async def test_a_node_that_lacks_a_core_has_everyones_excess_shed_and_nobodys_demand(start_rig):
     rig = await start_rig()
     await rig.flip(stateless(1))

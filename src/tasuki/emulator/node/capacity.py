@@ -1,7 +1,9 @@
 """How much one direction of a link may carry, and how much may wait for it."""
 
 import math
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S
@@ -23,6 +25,8 @@ GROWTH_WINDOW_S = 1.0
 _LEAST_DRAINING_SHARE = 0.5
 """Of the link's rate. A deep queue that is only kept from growing would hold up every drain for as long."""
 _LOOK_EVERY_S = 0.08
+_FLOOD_WINDOW_S = 0.19
+"""A deep queue is *flooded* if twice the link's rate has come for it in two such windows in a row."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,8 +85,17 @@ class _LongQueue:
     size_bytes: float
     growing_since: float = math.inf
     is_overload: bool = False
+    _recent: deque[tuple[float, float]] = field(default_factory=lambda: deque(maxlen=3))
+
+    @property
+    def steady_growth_bytes_per_s(self) -> float:
+        """The lesser growth of the last two windows of `_FLOOD_WINDOW_S`."""
+        rates = [(after - before) / (end - start) for (start, before), (end, after) in pairwise(self._recent)]
+        return min(rates) if len(rates) > 1 else 0
 
     def measure(self, size_bytes: float, bytes_per_s: float, now: float) -> None:
+        if not self._recent or now - self._recent[-1][0] >= _FLOOD_WINDOW_S:
+            self._recent.append((now, size_bytes))
         if now - self.measured_at < GROWTH_WINDOW_S:
             return
         due_bytes = _LEAST_DRAINING_SHARE * bytes_per_s * (now - self.measured_at) if self.is_overload else 0
@@ -125,11 +138,14 @@ class Backlog:
                 complaints.append(Complaint(deployment, Severity.FULL, _LOOK_EVERY_S))
             elif now > queue.since:
                 complaints.append(Complaint(deployment, Severity.EXCESS, now - queue.since))
-            if now > queue.growing_since and size_bytes >= DEEP_QUEUE_S * capacity.bytes_per_s:
+            if size_bytes < DEEP_QUEUE_S * capacity.bytes_per_s:
+                queue.is_overload = False
+                continue
+            if now > queue.growing_since:
                 complaints.append(Complaint(deployment, Severity.STANDING, now - queue.growing_since))
                 queue.is_overload |= now - queue.growing_since >= LONG_OVERLOAD_S
-            elif size_bytes < DEEP_QUEUE_S * capacity.bytes_per_s:
-                queue.is_overload = False
+            if (growth := queue.steady_growth_bytes_per_s) >= capacity.bytes_per_s:
+                complaints.append(Complaint(deployment, Severity.FLOOD, growth + capacity.bytes_per_s))
         return complaints
 
     def _for_a_slow_neighbour(self, outbox: Outbox, link: LinkState, now: float) -> list[Complaint]:

@@ -237,8 +237,9 @@ class Hosts:
         with self._turn():
             self.collect_counts()
             for vni, policer in self._policers.items():
-                excess_s, stood_s, full_s = (notices.get((policer.deployment, each), 0) for each in Severity)
-                policer.step(stood_s, max(excess_s, starved_s), is_full=full_s > 0)
+                heard = (notices.get((policer.deployment, each), 0) for each in Severity)
+                excess_s, stood_s, full_s, flood = heard
+                policer.step(stood_s, max(excess_s, starved_s), is_full=full_s > 0, flood_bytes_per_s=flood)
                 self._set_policer(vni)
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
         self._next_step = self._loop.call_later(STEP_S, self._step) if is_limiting else None

@@ -5,7 +5,7 @@ here until some node on the deployment's routes says that it cannot keep up. Eac
 the port's limit a little, and the limit rises again, ever faster, while none comes. Excess is limited at
 once, and so is everyone else's if the node's whole machine is short of cores. Traffic within its demand is
 limited only if the node's queue has stood for long in spite of that, is deep and is not being worked off, or
-has no more memory.
+has no more memory. A port that floods a link is limited as soon as the link's queue is deep.
 """
 
 from dataclasses import dataclass, field
@@ -31,6 +31,7 @@ _LOWEST_LIMIT_PPS = 200
 # One packet may cost a second of processor time, or a megabyte of register writes.
 _LOWEST_SLASHED_PPS = 1
 _LIFTED_AFTER_STEPS = 20
+_SHARE_OF_A_FLOOD = 0.6
 _UNLIMITED = Rate(1e18, 1e18)
 
 
@@ -93,12 +94,15 @@ class Policer:
     packets: Rate
     bytes_: Rate
     limits: tuple[Limit, Limit] = field(default_factory=lambda: (Limit(), Limit()))
+    mtu_bytes: int = 0
 
     @property
     def is_limiting(self) -> bool:
         return any(limit.pps is not None for limit in self.limits)
 
-    def step(self, stood_s: float, excess_s: float = 0, *, is_full: bool = False) -> None:
+    def step(
+        self, stood_s: float, excess_s: float = 0, *, is_full: bool = False, flood_bytes_per_s: float = 0
+    ) -> None:
         """Moves the limits, by the longest that notices of each `Severity` say a queue has stood, or 0."""
         within, beyond = self.limits
         if (longest_s := max(stood_s, excess_s)) >= LASTING_OVERLOAD_S or is_full:
@@ -107,13 +111,20 @@ class Policer:
             beyond.lower(longest_s)
         else:
             beyond.relax()
-        if is_full:
+        if is_full or self._may_be_sending(flood_bytes_per_s):
             within.lower(share=_SLASHED_TO)
         elif stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
             within.lower(stood_s)
         else:
             within.relax()
         within.has_shed = beyond.has_shed = False
+
+    def _may_be_sending(self, flood_bytes_per_s: float) -> bool:
+        """A flood that comes faster than the port lets packets in is the backlog of a stall, and will end."""
+        within, _ = self.limits
+        most_bytes_per_s = min(self.bytes_.per_s, within.admitted_pps * self.mtu_bytes)
+        is_fast_enough = most_bytes_per_s >= _SHARE_OF_A_FLOOD * flood_bytes_per_s
+        return flood_bytes_per_s > 0 and (is_fast_enough or within.has_shed)
 
 
 def policer_of(routes: NodeRoutes, vni: int) -> Policer:
@@ -126,4 +137,4 @@ def policer_of(routes: NodeRoutes, vni: int) -> Policer:
     packets = Rate(pps * _DEMAND_SLACK, max(pps * _DEMAND_BURST_S, least_packets))
     burst_bytes = max(bytes_per_s * _DEMAND_BURST_S, least_packets * routes.tenant_mtu_bytes)
     bytes_ = Rate(bytes_per_s * _DEMAND_SLACK, burst_bytes)
-    return Policer(routes.deployment, packets, bytes_)
+    return Policer(routes.deployment, packets, bytes_, mtu_bytes=routes.tenant_mtu_bytes)
