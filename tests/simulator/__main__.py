@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.simulator.copies import CopyingWorld
+from tests.simulator.crowded import CrowdedWorld
 from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
@@ -25,6 +26,7 @@ from tests.simulator.writes import WritingWorld
 WORLDS = {
     "writes": (WritingWorld, "tenants also write entries"),
     "copies": (CopyingWorld, "they write, and programs make copies and passes"),
+    "crowded": (CrowdedWorld, "few switches are idle, and segments are carved"),
     "paths": (ReturningWorld, "each packet that has a path must arrive"),
     "lasting": (LastingWorld, "faults do not heal, and racks may be idle"),
     "silence": (SilentWorld, "a machine falls silent, may be given up, and returns"),

@@ -121,6 +121,10 @@ class Promises:
             ports = len(build.chain.forks.following(index))
             self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1], ports
 
+    def splits_of(self, build: Build) -> list[Build]:
+        """Lists the builds as which a version that was submitted as this one may run."""
+        return [build]
+
     def datagram(self, deployment: str, port: Port, to_port: int, source: int = 0) -> bytes:
         serial, now_s, flow = len(self.packets), self.histories.now_s, (port.endpoint, port.vni, source)
         oldest = max(self.live[deployment], self.reachable[deployment].get(port.port, 0))
@@ -167,7 +171,8 @@ class Promises:
         for write in packet.writes:
             self.histories.show(write)
         oldest = 0 if port.endpoint in packet.given_up_with else packet.oldest_allowed
-        allowed = [b for version, b in self.stored[packet.deployment].items() if version >= oldest]
+        versions = [b for version, b in self.stored[packet.deployment].items() if version >= oldest]
+        allowed = [each for build in versions for each in self.splits_of(build)]
         right = any(packet.trail == _due_trail(b, packet) and port in b.chain.service.ports for b in allowed)
         expect(right and port.port == packet.to_port, ONE_VERSION, f"{packet} left by {port}")
 
@@ -205,9 +210,8 @@ class Promises:
         for deployment in state.deployments.values():
             if target := state.release(deployment.target):
                 known = self.stored[deployment.id].get(deployment.version)
-                expect(
-                    known == target.build, ALL_OR_NOTHING, f"{deployment.id} has a target that nobody stored"
-                )
+                is_stored = known and target.build in self.splits_of(known)
+                expect(is_stored, ALL_OR_NOTHING, f"{deployment.id} has a target that nobody stored")
                 expect(
                     target.chain.metadata_bytes <= budget_bytes,
                     WITHIN_LIMITS,

@@ -76,6 +76,8 @@ class World:
     promises_type = Promises
     policy = DEFAULT_POLICY
     tick_s = TICK_S
+    sizes = (8, 12)
+    """The fewest and the most switches of a fabric that is drawn."""
     leaders_skew_s = 0.0
     """What the next leader's clock is ahead of the nodes'."""
 
@@ -89,7 +91,7 @@ class World:
     ) -> None:
         self.rng, self.weather, self._log = random.Random(seed), weather or Weather.of(seed), log
         self.setting = setting
-        self.fabric = fabric or tenants.draw_fabric(self.rng, setting)
+        self.fabric = fabric or tenants.draw_fabric(self.rng, setting, self.sizes)
         self.network, self.store, self.promises = Network(self.fabric), Store(), self.promises_type()
         self.wiring = (TimedWiring if self.is_strict else Wiring)(self.rng, self.fabric, self.promises)
         self.promises.is_strict = self.is_strict
