@@ -1,18 +1,20 @@
-"""Plays a full workload to the real leader and compiler, on simulated nodes: waits, bytes and hops.
+"""Plays a full workload to the real leader and compiler, on nodes that only obey: waits, bytes and hops.
 
     tasuki workload full-clos work --sram-percent 80
     python -m benchmarks.control.fullness work [--edits 300] [--gap 2] [--drain random domains]
 
 Each decision and each job takes as much simulated time as it took of the processor, and workers never run
-short. So one busy core gives about the figures of a large idle machine. No packets are sent, and no better
-splits are sought in the background. `benchmarks.main_job` plays the same folder to a real cluster.
+short. A node takes a tenth of a second over each config. No packets are sent, and no better splits are sought
+in the background. `benchmarks.main_job` plays the same folder to a real cluster.
 """
 
 import argparse
+import gc
 import json
 import math
 import time
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -20,11 +22,13 @@ from random import Random
 from statistics import fmean
 from types import SimpleNamespace
 
-from benchmarks.control.churn import LONGEST_WAIT_S, Churn
+from benchmarks.creep.cluster import Cluster
+from benchmarks.main_job.summary import quantile
 from tasuki.client.files import read_deployment
 from tasuki.control.builds import compile_version
 from tasuki.control.request import Request, read_request
 from tasuki.fabric import Refusal, load_fabric
+from tasuki.forwarding import NodeConfig
 from tasuki.rollout import (
     DEFAULT_POLICY,
     Caller,
@@ -41,95 +45,140 @@ from tasuki.rollout.phases import phases_of
 from tasuki.rollout.shortening import mean_hops
 
 SLOWEST_SHOWN = 5
+NODE_S = 0.1
+LONGEST_WAIT_S = 120.0
+REST_S = 7.0
 
 
-class FullFabric(Churn):
-    tick_s = 0.1
-
+class FullFabric(Cluster):
     def __init__(self, folder: Path, *, is_verbose: bool = False) -> None:
         self._folder, self._is_verbose = folder, is_verbose
         self._requests: dict[str, Request] = {}
         self._blobs: dict[str, bytes] = {}
         self._impossible = json.loads((folder / "expect.json").read_bytes())["refused_edits"]
         self._above_witness_bytes: list[int] = []
+        self._timed: list[tuple[float, str]] = []
         fabric = load_fabric((folder / "fabric.json").read_bytes())
-        super().__init__(fabric, Random(0), replace(DEFAULT_POLICY, improve_after_s=math.inf))
+        super().__init__(fabric, replace(DEFAULT_POLICY, improve_after_s=math.inf))
 
-    def compile(self, job: CompileJob) -> Compiled | Refusal:
+    def _note(self, text: str) -> None:
+        if self._is_verbose:
+            print(f"  {self.now_s:.2f} {text}")
+
+    def _solve(self, ticket: int, job: reconciler.Job) -> tuple[object, float]:
+        return self._work("splitters", job) if isinstance(job, CompileJob) else super()._solve(ticket, job)
+
+    def _work(self, kind: str, job: reconciler.Job) -> tuple[object, float]:
+        began_s = time.process_time()
+        outcome = self._compile(job) if isinstance(job, CompileJob) else job.run(self.network)
+        self.spent_s[kind] += (took_s := time.process_time() - began_s)
+        return outcome, took_s
+
+    def _compile(self, job: CompileJob) -> Compiled | Refusal:
         no_target = SimpleNamespace(load_bank=lambda _: None)
         compiled = compile_version(job, self._requests[job.document], self._blobs, lambda _: no_target)
-        self.record.counts["carvings"] += job.limits.carving is not None
-        self.record.counts["splits for smaller switches"] += not (job.may_keep_split or job.limits.carving)
+        self.counts["carvings"] += job.limits.carving is not None
         if isinstance(compiled, Compiled):
-            if self._is_verbose:
-                chain, carving = compiled.build.chain, job.limits.carving
-                blocks = [segment.needs.totals().sram_blocks for segment in chain.segments]
-                model = carving.scrap if carving else job.limits.model
-                print(
-                    f"  {self.now_s:.1f} {job.name} for {model.name}: {chain.metadata_bytes} bytes, {blocks}"
-                )
+            chain, carving = compiled.build.chain, job.limits.carving
+            blocks = [segment.needs.totals().sram_blocks for segment in chain.segments]
+            model = carving.scrap if carving else job.limits.model
+            self._note(f"{job.name} for {model.name}: {chain.metadata_bytes} bytes, {blocks}")
             self._blobs.update(compiled.blobs)
-            self.promises.propose(compiled.build)
         return compiled
 
-    def check_stored(self, state: State) -> None:
-        """The simulator's checks know only builds that were made by hand."""
+    def _deliver(self, configs: Mapping[str, NodeConfig], state: State) -> None:
+        self.later(NODE_S, partial(super()._deliver, configs, state))
 
-    def submit_all(self, files: list[Path], kind: str, gap_s: float) -> None:
+    def _save(self, before: State, after: State) -> None:
+        super()._save(before, after)
+        self.counts["generations"] += len(after.generations.keys() - before.generations.keys())
+        for event in filter(None, map(after.events.get, range(before.serial + 1, after.serial + 1))):
+            self.counts["reprogrammings"] += event.kind == "reprogrammed"
+            self._note(f"{event.deployment or ''} {event.message} {' '.join(event.switches)}")
+
+    def submit_all(self, files: list[Path], gap_s: float) -> Iterator[str]:
+        """Submit each at its own random moment, and say how long they took to go live or to be refused."""
+        random, due_s = Random(0), self.now_s
+        waiting: dict[int, tuple[Path, str, float]] = {}
+        waits_s: dict[str, list[float]] = defaultdict(list)
         for file in files:
             name, body = read_deployment(file)
-            request = read_request(name, body)
+            request, ticket = read_request(name, body), next(self._serials)
             self._requests[request.digest] = request
-            submission = Submission(
-                name, request.service, request.digest, Caller("operator"), name, arrived_s=self.now_s
-            )
-            self._unanswered += 1
-            self.leader.ask(reconciler.Submit(submission), partial(self._judge, file, name, kind, self.now_s))
-            self.wait(self._random.expovariate(1 / gap_s) if gap_s else 0)
-        self._finish()
+            submission = Submission(name, request.service, request.digest, Caller(""), name, arrived_s=due_s)
+            asked = reconciler.Asked(ticket, reconciler.Submit(submission))
+            self.later(due_s - self.now_s, partial(self._post, asked))
+            waiting[ticket] = file, name, due_s
+            due_s += random.expovariate(1 / gap_s) if gap_s else 0
 
-    def _judge(self, file: Path, name: str, kind: str, sent_s: float, answer: object) -> None:
-        self._unanswered -= 1
-        if isinstance(answer, Receipt):
-            self._not_yet_live.append((name, answer.version, sent_s, kind))
-            witness = json.loads((self._folder / "witness" / file.name).read_bytes())
-            self._above_witness_bytes.append(answer.metadata_bytes - witness["metadata_bytes"])
-        else:
-            is_right = isinstance(answer, Refusal) and file.stem in self._impossible
-            self.record.waits_s["refusals" if is_right else "WRONG REFUSALS"].append(self.now_s - sent_s)
-        if self._is_verbose:
-            print(f"{file.stem} after {self.now_s - sent_s:.1f} s: {str(answer)[:300]}", flush=True)
+        def have_all_ended() -> bool:
+            for ticket in waiting.keys() & self.answers.keys():
+                file, name, sent_s = waiting[ticket]
+                if outcome := self._outcome(file, name, self.answers[ticket]):
+                    waits_s[outcome].append(self.now_s - sent_s)
+                    del waiting[ticket]
+            return not waiting or self.now_s > due_s + LONGEST_WAIT_S
+
+        self.run_until(have_all_ended)
+        for outcome, each in sorted(waits_s.items()):
+            spread = ", ".join(f"p{rank} {quantile(each, rank / 100):.1f}" for rank in (50, 90, 99))
+            yield f"    {len(each)} {outcome}: {spread}, worst {max(each):.1f} s"
+        if waiting:
+            yield f"    {len(waiting)} UNFINISHED"
+
+    def _outcome(self, file: Path, name: str, answer: object) -> str | None:
+        if not isinstance(answer, Receipt):
+            self._note(f"{file.stem}: {str(answer)[:300]}")
+            return (
+                "refused"
+                if isinstance(answer, Refusal) and file.stem in self._impossible
+                else "WRONGLY REFUSED"
+            )
+        if (self.state.deployments[name].live_version or 0) < answer.version:
+            return None
+        witness = json.loads((self._folder / "witness" / file.name).read_bytes())
+        self._above_witness_bytes.append(answer.metadata_bytes - witness["metadata_bytes"])
+        for version in self.state.versions.of(name).values():
+            if 1 < version.number == answer.version:
+                phases_s = phases_of(version)
+                spent = ", ".join(f"{phase} {spent_s:.1f}" for phase, spent_s in phases_s.items())
+                self._timed.append((sum(phases_s.values()), f"    {name} version {version.number}: {spent}"))
+        return "live"
+
+    def slowest_edits(self) -> list[str]:
+        return [line for _, line in sorted(self._timed, reverse=True)[:SLOWEST_SHOWN]]
 
     def drain(self, case: str) -> str:
-        switches = json.loads((self._folder / "maintenance" / f"{case}.json").read_bytes())["switches"]
+        switches = tuple(json.loads((self._folder / "maintenance" / f"{case}.json").read_bytes())["switches"])
+        self.wait(REST_S)
         asked_s = self.now_s
-        self.change(intent.request_maintenance, "m", tuple(switches), "operator", allow_drops=False)
-        state = "draining"
-        while state == "draining" and self.now_s < asked_s + LONGEST_WAIT_S:
-            self.tick(self.send_packets)
-            state = maintenance_progress(self.situation, self.leader.state.maintenance["m"]).state
-        took_s, stuck = (
-            self.now_s - asked_s,
-            sum(bool(d.stuck) for d in self.leader.state.deployments.values()),
-        )
-        self.change(intent.end_maintenance, "m", "operator")
-        self.wait(5)
-        return f"drain {case}, {len(switches)} switches: {state} after {took_s:.1f} s, {stuck} could not move"
 
-    def slowest_edits(self) -> Iterator[str]:
-        edits = [v for v in self.leader.state.versions.values() if v.number > 1 and v.live_s]
-        for version in sorted(edits, key=lambda version: -sum(phases_of(version).values()))[:SLOWEST_SHOWN]:
-            spent = ", ".join(f"{phase} {spent_s:.1f}" for phase, spent_s in phases_of(version).items())
-            yield f"    {version.deployment} version {version.number}: {spent}"
+        def progress() -> str:
+            return maintenance_progress(self._reconciler.situation(), self.state.maintenance["m"]).state
+
+        self.change(lambda now: intent.request_maintenance(now, "m", switches, "", allow_drops=False))
+        self.run_until(lambda: progress() != "draining" or self.now_s > asked_s + LONGEST_WAIT_S)
+        stuck = sum(bool(deployment.stuck) for deployment in self.state.deployments.values())
+        outcome = f"{progress()} after {self.now_s - asked_s:.1f} s, {stuck} could not move"
+        self.change(lambda now: intent.end_maintenance(now, "m", ""))
+        return f"drain {case}, {len(switches)} switches: {outcome}"
+
+    def take_costs(self) -> str:
+        """Say what has been spent since the last call."""
+        costs = [f"{self.counts[kind]} {kind}" for kind in ("generations", "reprogrammings", "carvings")]
+        costs += [f"{kind} {spent_s:.1f} s" for kind, spent_s in self.spent_s.items()]
+        self.counts.clear()
+        self.spent_s.clear()
+        return f"    {', '.join(costs)}"
 
     def describe(self) -> str:
-        state = self.leader.state
+        state, switches = self.state, self.network.fabric.switches
         placed = [state.target(deployment).placed for deployment in state.deployments.values()]
         blocks = 0
         for chain, placement in placed:
             for segment, copies in zip(chain.segments, placement.copies, strict=True):
                 blocks += len(copies) * segment.needs.totals().sram_blocks
-        room = {s.name: s.model.totals.sram_blocks for s in self.fabric.switches.values() if s.model.stages}
+        room = {s.name: s.model.totals.sram_blocks for s in switches.values() if s.model.stages}
         idle = set(room).difference(*(placement.hosts() for _, placement in placed))
         added = [chain.metadata_bytes for chain, _ in placed]
         return (
@@ -147,17 +196,19 @@ def main() -> None:
     parser.add_argument("--edits", type=int, default=300)
     parser.add_argument("--gap", type=float, default=2, help="seconds between them, on average")
     parser.add_argument("--drain", metavar="CASE", nargs="*", default=["random"])
-    parser.add_argument("--verbose", action="store_true", help="print every answer")
+    parser.add_argument("--verbose", action="store_true", help="print every split and event")
     options = parser.parse_args()
+    gc.disable()  # A collection would charge the leader for its workers' heaps.
     cluster = FullFabric(options.workload, is_verbose=options.verbose)
-    cluster.submit_all(sorted((options.workload / "deployments").iterdir()), "first versions", 0)
-    print(f"at first: {cluster.describe()}", flush=True)
-    cluster.submit_all(sorted((options.workload / "edits").iterdir())[: options.edits], "edits", options.gap)
-    print(f"after the edits: {cluster.describe()}", flush=True)
-    print(*cluster.slowest_edits(), sep="\n", flush=True)
+    for title, files, gap_s in (
+        ("first versions", sorted((options.workload / "deployments").iterdir()), 0),
+        ("edits", sorted((options.workload / "edits").iterdir())[: options.edits], options.gap),
+    ):
+        waits = list(cluster.submit_all(files, gap_s))
+        lines = f"{title}: {cluster.describe()}", *waits, *cluster.slowest_edits(), cluster.take_costs()
+        print(*lines, sep="\n", flush=True)
     for case in options.drain:
-        print(cluster.drain(case), flush=True)
-    print(f"{cluster.record}\n    in all {time.process_time():.0f} s of the processor")
+        print(cluster.drain(case), cluster.take_costs(), sep="\n", flush=True)
 
 
 if __name__ == "__main__":
