@@ -41,6 +41,7 @@ One that is *superseded in part* says at its top by what.
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
+- [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
 - [What creeps over a day of edits](decisions/what-creeps.md)
 - [A whole workload by the deadline](decisions/a-plan-by-the-deadline.md)

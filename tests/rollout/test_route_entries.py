@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.fabric import Fabric
+from tasuki.fabric import Fabric, Refusal
 from tasuki.forwarding import Import, Purpose
 from tasuki.forwarding.packets import TAGS
 from tasuki.place import GENERATIONS, Occupancy, gate
@@ -124,3 +124,38 @@ def test_the_entries_of_a_flips_hand_overs_are_reserved():
         ]
         assert len(ends) == 2
         assert new.placement.route_entries[host] >= GENERATIONS * len(entries[host])
+
+
+def with_a_relay(limit: int) -> Scenario:
+    """A register on p and q can reach r and s only through t, which its routes never cross."""
+    links = "pq99 pv99 qv99 vt99 tw99 wr99 ws99 rs99 tu99"
+    made = fabric(links, "pqrsu", a_rack="pq", b_rack="rs", c_rack="t")
+    cluster = Scenario(with_entries(made, t=limit))
+    cluster.send_packets = lambda: None
+    deploy_on(cluster, "pq", cluster.build("a", "X", blocks=9, racks=(0, 0)))
+    return cluster
+
+
+def move_across_the_relay(cluster: Scenario) -> Refusal | None:
+    return cluster.submit("a", "Y", blocks=9, racks=(1, 1))
+
+
+def test_a_hand_over_gives_back_the_entries_that_it_borrowed_on_a_relay():
+    cluster = with_a_relay(12)
+    deploy_on(cluster, "u", cluster.build("b", "x", blocks=9, racks=(2, 2, 2), copies=1))
+    assert occupancy(cluster.situation, besides=None).route_entries["t"] == 12
+    assert move_across_the_relay(cluster) is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    assert cluster.submit("b", "x", blocks=9, racks=(2, 2, 2), copies=1, entries="new") is None
+    cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=5)
+    cluster.come_to_rest()
+
+
+@pytest.mark.parametrize("limit", [0, 3, 8])
+def test_an_edit_whose_hand_over_needs_a_relay_goes_live_or_is_refused(limit):
+    cluster = with_a_relay(limit)
+    if refusal := move_across_the_relay(cluster):
+        assert limit < 8
+        assert ("route_entries", ("t",)) in {(each.code, each.subjects) for each in refusal.reasons}
+    else:
+        cluster.until(lambda: cluster.deployment("a").live_version == 2, within_s=15)

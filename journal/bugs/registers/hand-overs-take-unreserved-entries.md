@@ -1,6 +1,6 @@
 # The hand-over of a register takes route entries that nobody reserved
 
-> **Mended in 0.5.0** for holders, whose entries a placement now reserves. A switch that only relays a hand-over still has none reserved.
+> **Mended in 0.5.0** for holders, whose entries a placement now reserves. A relay [lends its entries](../../decisions/waits-that-had-no-end.md), and gets them back.
 
 **Seen.** In a run of fresh seeds by the project's lead: `--interruptions`, seed 4200253 at b8e55513. A drain never ended on switches of 16 route entries. That world
 places no obstructed rollout again. In `--liveness`, seed 4200384, an edit never went live for the same reason.

@@ -9,6 +9,8 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding import Phase
+from tasuki.place import GENERATIONS, most_route_entries
 from tasuki.rollout import buffering, custody, drain_plan, rest, schedule
 from tasuki.rollout.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.hardware.misfits import is_outdated
@@ -64,7 +66,19 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.FLIP
     if deployment.id in situation.memory.drain_plan.to_detour:
         return Need.DRAIN
+    if _must_give_entries_back(situation, current):
+        return Need.CHANGE
     return Need.SCHEDULE if _is_off_schedule(situation, deployment, current) else None
+
+
+def _must_give_entries_back(situation: Situation, current: Generation) -> bool:
+    """Say whether a finished hand-over or pick-up holds entries that a switch keeps for next generations."""
+    for node in () if current.keepers else current.routing.entries.keys() - current.routing.lasting:
+        in_use = sum(map(len, situation.state.generations.entries_by_node[node].values()))
+        is_short = GENERATIONS * in_use > most_route_entries(situation.fabric, node)
+        if is_short and situation.reached(node, current, Phase.CLOSED):
+            return True
+    return False
 
 
 def _is_off_schedule(situation: Situation, deployment: Deployment, generation: Generation) -> bool:

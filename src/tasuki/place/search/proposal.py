@@ -1,13 +1,13 @@
 """Turns chosen copies into a whole placement, and finds what is wrong with it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from tasuki.fabric import Reason
+from tasuki.fabric import Fabric, Reason
 from tasuki.place import blockers
 from tasuki.place.gate import routing_faults, transition_faults
 from tasuki.place.hosts import Site, fewest_hops
-from tasuki.place.model import Copies, Occupancy, Placement
+from tasuki.place.model import GENERATIONS, Copies, Occupancy, Placement, Routing, most_route_entries
 from tasuki.place.network import FAR, View
 from tasuki.place.routes import EcmpPath, lay_primary
 from tasuki.place.search.effort import Effort
@@ -86,7 +86,22 @@ def _route(
     reasons = [
         *transition_faults(chain, placement, site.serving),
         *routing_faults(fabric, chain, placement, site.others, site.serving),
+        *_relay_faults(fabric, routing),
     ]
     if site.claim and not reasons:
         reasons += routing_faults(fabric, chain, placement, site.occupancy, None)
     return Faults(tuple(reasons)) if reasons else placement
+
+
+def _relay_faults(fabric: Fabric, routing: Routing) -> Iterator[Reason]:
+    """Checks the switches that only relay the hand-over of registers.
+
+    A hand-over borrows the entries that a switch keeps for next generations, which are all free at rest.
+    """
+    for node in sorted(routing.entries.keys() - routing.lasting):
+        count, spare = len(routing.entries[node]), most_route_entries(fabric, node) // GENERATIONS
+        if count > spare:
+            message = (
+                f"Its registers' hand-over takes {count} route entries on {node}, which can lend {spare}."
+            )
+            yield Reason("route_entries", message, count, spare, subjects=(node,))
