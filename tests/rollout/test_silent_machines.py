@@ -5,7 +5,7 @@ import pytest
 from tasuki.rollout import AdminState, SituationJob, intent, packet_counts, rehearsal
 from tasuki.rollout.accounts import inside
 from tasuki.rollout.hardware import outages
-from tests.rollout.scenario import Scenario
+from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live
 from tests.rollout.test_slow_workers import SlowJobs
@@ -126,6 +126,63 @@ def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_ar
     idle(cluster, 3)
     assert not [each for each in cluster.promises.packets[first:] if not each.delivered]
     assert not outages.is_said_off(cluster.leader.state, "z")
+
+
+def with_a_pod_given_up() -> Scenario:
+    fabric = small_clos(pods=3, racks=1)
+    cluster = Scenario(fabric.on_machines({n: "z" if "pod0" in n else "a" for n in fabric.neighbours}))
+    cluster.deploy("a", "x", racks=(2, 0))
+    cut_off(cluster, set(outages.nodes_on(cluster.situation, "z")))
+    cluster.wait(10)
+    cluster.change(outages.say_off, "z", "operator")
+    skip(cluster, 55)
+    cluster.wait(4)
+    return cluster
+
+
+def expect_all_to_arrive(cluster: Scenario, first: int) -> None:
+    """Sweeps reach only the packets that entered outside the silent pod."""
+    heal(cluster)
+    cluster.wait(3)
+    idle(cluster, 3)
+    sent = [each for each in cluster.promises.packets[first:] if each.endpoint == "pod2-rack0"]
+    assert sent
+    assert not [each for each in sent if not each.delivered]
+
+
+def test_no_packet_is_swept_while_a_machines_switches_come_back_one_by_one():
+    cluster = with_a_pod_given_up()
+    cluster.wiring.cut.clear()
+    cluster.wait(2)
+    swept = packet_counts(cluster.leader.state)["a"]["no_path"]
+    first = len(cluster.promises.packets)
+    for switch in ("pod0-agg0", "pod0-agg1"):
+        cluster.out_of_reach.remove(switch)
+        cluster.wait(0.8)
+    expect_all_to_arrive(cluster, first)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] == swept
+
+
+def test_a_sweep_that_reaches_its_node_late_costs_no_packet_that_was_sent_after_the_healing():
+    cluster = with_a_pod_given_up()
+
+    def orders() -> list[int]:
+        return [order for node in cluster.leader.state.nodes.values() for order in node.sweeps.values()]
+
+    before, leader = orders(), cluster.leader
+    drive_nodes, leader.drive_nodes = leader.drive_nodes, lambda: None
+    cluster.until(lambda: orders() != before)
+    cluster.wait(1)
+    listen, leader.listen = leader.listen, lambda: None
+    cluster.wiring.cut.clear()
+    first = len(cluster.promises.packets)
+    for _ in range(20):
+        cluster.send_packets()
+    cluster.wait(0.2)
+    leader.drive_nodes = drive_nodes
+    cluster.wait(0.6)
+    leader.listen = listen
+    expect_all_to_arrive(cluster, first)
 
 
 def test_packets_that_a_fenced_switch_had_buffered_count_once():

@@ -36,6 +36,9 @@ from tasuki.rollout.situation import Backlog, Situation, Sweep
 from tasuki.rollout.state import Generation, Release, Stage, Wait, link_ends
 from tasuki.rollout.totals import owner_of
 
+_Place = tuple[str, str]
+"""A node, and a deployment that has packets buffered there."""
+
 
 class _Group(NamedTuple):
     """One next-hop group of one entry of one node."""
@@ -415,16 +418,20 @@ def awaited_switches(situation: Situation) -> frozenset[str]:
     return _silent_switches(situation) if is_any_waiting else frozenset()
 
 
-def _likely_awake(situation: Situation) -> frozenset[str]:
-    """Return the silent switches that answer a neighbour, and those behind them, which nobody can probe."""
+def _likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozenset[str]:
+    """Return the silent switches that answer a neighbour, and those behind them, which nobody has probed.
+
+    With `or_unprobed`, a neighbour in service whose probe has no outcome yet counts as answered.
+    """
     silent, neighbours = _silent_switches(situation), situation.fabric.neighbours
     ahead, unknown = [], set()
     for switch in silent:
         in_reach = filter(situation.up, neighbours[switch])
-        outcomes = {situation.observed.reports[each].probed.get(switch) for each in in_reach}
-        if True in outcomes:
+        outcomes = {each: situation.observed.reports[each].probed.get(switch) for each in in_reach}
+        probing = (each for each, outcome in outcomes.items() if outcome is None)
+        if True in outcomes.values() or (or_unprobed and any(map(situation.in_service, probing))):
             ahead.append(switch)
-        elif not outcomes:
+        elif False not in outcomes.values():
             unknown.add(switch)
     awake = set(ahead)
     while ahead:
@@ -434,10 +441,12 @@ def _likely_awake(situation: Situation) -> frozenset[str]:
     return frozenset(awake)
 
 
-def _has_a_path_unheard(situation: Situation, generation: Generation, group: _Group) -> bool:
-    """Say whether the switches that a group waits for are running, and only the control plane misses them."""
+def _has_a_path_through(
+    situation: Situation, generation: Generation, group: _Group, awake: frozenset[str]
+) -> bool:
+    """Say whether a waiting group has a path, if these silent switches are in fact running."""
     wait, release = _wait_at(generation, group), situation.state.release(generation.release)
-    if wait is None or release is None or not (awake := _likely_awake(situation)):
+    if wait is None or release is None or not awake:
         return False
     return _Outlook(situation, release, generation.routing).has_route_if_they_wake(wait, awake)
 
@@ -538,16 +547,17 @@ class _Outlook:
 def sweep(situation: Situation) -> None:
     """Order the sweeps that are due. To be called once this step's repairs have been laid."""
     state, earlier = situation.state, situation.memory.sweeps
-    intervals_s, doubtful = _sweep_intervals_s(situation)
+    intervals_s, doubtful, unprobed = _sweep_intervals_s(situation)
     latest: dict[tuple[str, str], Sweep] = {}
     orders: dict[str, dict[str, int]] = defaultdict(dict)
     for (node, deployment), every_s in intervals_s.items():
         last = earlier.get((node, deployment))
-        standing = _next_sweep(situation, last, every_s)
+        if last and last.done_s == math.inf and abs(last.order) <= situation.observed.reports[node].revision:
+            until_s = last.drops_until_s if last.order > 0 else last.dropped_until_s
+            last = dataclasses.replace(last, done_s=situation.now_s, dropped_until_s=until_s)
+        standing = _next_sweep(situation, last, every_s, awaits_probes=(node, deployment) in unprobed)
         if last:
-            is_done = 0 < last.order <= situation.observed.reports[node].revision
-            until_s = last.drops_until_s if is_done else last.dropped_until_s
-            standing = dataclasses.replace(standing, dropped_until_s=until_s)
+            standing = dataclasses.replace(standing, dropped_until_s=last.dropped_until_s)
         latest[node, deployment], orders[node][deployment] = standing, standing.order
     for node in sorted({node for node, _ in (*earlier, *latest)}):
         if orders[node] != state.node(node).sweeps:
@@ -583,32 +593,37 @@ def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None
     situation.memory.backlogs = backlogs
 
 
-def _next_sweep(situation: Situation, last: Sweep | None, every_s: float) -> Sweep:
+def _next_sweep(situation: Situation, last: Sweep | None, every_s: float, *, awaits_probes: bool) -> Sweep:
     """Return the sweep that stands after this step.
 
     The first only finds the packets, and goes out at once. So the time that it takes to learn that they have
     no path counts towards their wait. It also replaces any order that an earlier leader has left.
+
+    A packet is dropped as `no_path` only if it had no path after it was found. So the node must have said
+    that it has done the last sweep, and after that the probes get their time to be answered.
     """
     policy, now_s = situation.policy, situation.now_s
     if last is None:
         return Sweep(-situation.state.next_serial(), now_s, now_s, is_first=True)
     if last.is_first and every_s < policy.sweep_every_s:
         due_s = max(last.at_s + policy.first_sweep_for_silent_s, now_s + policy.probes_answered_within_s)
-        return Sweep(last.order, due_s - every_s, last.ordered_s)
-    if now_s < last.at_s + every_s:
+        return Sweep(last.order, due_s - every_s, last.ordered_s, done_s=last.done_s)
+    wait_s = max(every_s, policy.sweep_every_s) if awaits_probes else every_s
+    if now_s < max(last.at_s + wait_s, last.done_s + policy.probes_answered_within_s):
         return last
     number = situation.state.next_serial()
     return Sweep(-number if last.is_first else number, now_s, now_s, drops_until_s=last.ordered_s)
 
 
-def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], float], set[tuple[str, str]]]:
+def _sweep_intervals_s(situation: Situation) -> tuple[dict[_Place, float], set[_Place], set[_Place]]:
     """Say for each node and deployment with buffered packets how often they are to be swept.
 
-    Also returns those whose packets are not known to get a path.
+    Also returns those whose packets are not known to get a path, and of those, the ones that await probes.
     """
     state, policy = situation.state, situation.policy
     intervals_s: dict[tuple[str, str], float] = defaultdict(float)
-    doubtful = set()
+    doubtful, unprobed = set(), set()
+    awake = cache(partial(_likely_awake, situation))
     for number in sorted(situation.observed.troubled & state.generations.keys()):
         generation = state.generations[number]
         for group in _buffering(situation, generation):
@@ -616,9 +631,11 @@ def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], floa
                 continue
             place = group.node, generation.deployment
             is_doubtful = _may_wait_in_vain(situation, generation, group)
-            if is_doubtful and not _has_a_path_unheard(situation, generation, group):
+            if is_doubtful and not _has_a_path_through(situation, generation, group, awake()):
                 every_s = policy.sweep_for_silent_every_s
                 doubtful.add(place)
+                if _has_a_path_through(situation, generation, group, awake(or_unprobed=True)):
+                    unprobed.add(place)
             else:
                 has_routes_coming = state.pending(generation.deployment) or _is_resumed(
                     situation, generation, group
@@ -627,4 +644,4 @@ def _sweep_intervals_s(situation: Situation) -> tuple[dict[tuple[str, str], floa
                 if place not in doubtful and _is_in_doubt(situation, generation, group):
                     doubtful.add(place)
             intervals_s[place] = max(intervals_s[place], every_s)
-    return intervals_s, doubtful
+    return intervals_s, doubtful, unprobed

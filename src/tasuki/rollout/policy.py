@@ -53,7 +53,7 @@ class Policy:
     """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
     first_sweep_for_silent_s: float = 2.25
     probes_answered_within_s: float = 0.5
-    """The first of those are dropped this long after they were seen, and after they were found to wait so."""
+    """The first of those are dropped that long after they were seen. Probes get this long after a sweep."""
     backlog_unseen_s: float = 2.5
     """Packets that go from one buffer to another may be in no report this long, while their port waits."""
     give_up_a_holder_after_s: float = 60.0

@@ -309,6 +309,8 @@ class Sweep:
     is_first: bool = False
     drops_until_s: float = -math.inf
     dropped_until_s: float = -math.inf
+    done_s: float = math.inf
+    """When the node was first known to have carried it out."""
 
     @property
     def has_dropped(self) -> bool:
