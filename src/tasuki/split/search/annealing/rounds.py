@@ -13,8 +13,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
-from operator import attrgetter, itemgetter
+from operator import attrgetter
 from random import Random
+from typing import NamedTuple
 
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS
@@ -75,6 +76,14 @@ def within(limits: Limits, solution: Solution) -> bool:
     return short_enough and solution.carried_bytes <= limits.carried_budget_bytes
 
 
+class _Measured(NamedTuple):
+    """A split that has been laid out, and its rank by its real bytes."""
+
+    rank: int
+    solution: Solution
+    assignment: Assignment
+
+
 class Search:
     """Holds all the splits that have been measured, and a runner with the latest prices.
 
@@ -88,7 +97,7 @@ class Search:
         self._most_segments = min(limits.max_segments or MAX_SLOTS, MAX_SLOTS)
         self._random = Random(effort.seed)
         self._runner = Runner(graph, limits, origin, self._random, start)
-        self._measured: dict[tuple[tuple[int, ...], ...], tuple[int, Solution]] = {}
+        self._measured: dict[tuple[tuple[int, ...], ...], _Measured] = {}
 
     @property
     def best(self) -> Assignment:
@@ -201,8 +210,11 @@ class Search:
         if solution.segments not in self._measured:
             solution = self._effort.measured(solution)
             rank = self._runner.cost_model.really_ranked(found.rank, found.worst_bits, solution.carried_bytes)
-            self._measured[solution.segments] = rank, solution
-        return min(self._measured.values(), key=itemgetter(0))[1]
+            self._measured[solution.segments] = _Measured(rank, solution, found.assignment)
+        return self._best_measured().solution
+
+    def _best_measured(self) -> _Measured:
+        return min(self._measured.values(), key=attrgetter("rank"))
 
     def _reprice(self) -> bool:
         """Go on under new prices, if a measured split has shown a packet that the old ones overlooked."""
@@ -210,6 +222,7 @@ class Search:
             best = self.best
             self._runner = Runner(self._graph.repriced(problem), self._limits, self._origin, self._random)
             self._runner.recut(best, None)
+            self._runner.recut(self._best_measured().assignment, None)
         return problem is not None
 
     # Stopping
