@@ -121,6 +121,7 @@ One that is *superseded in part* says at its top by what.
 - [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
 - [A machine that was given up, and returns](decisions/a-given-up-machine-returns.md)
 - [What shows that a neighbour is running](decisions/signs-that-a-neighbour-runs.md)
+- [A price for each change of machine](decisions/changes-of-machine.md)
 - [Adding and removing machines](decisions/adding-and-removing-machines.md)
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*

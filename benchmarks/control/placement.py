@@ -1,6 +1,6 @@
 """Places tenants on a Clos of 1,200 switches, edits them, and routes them round a drain.
 
-    python -m benchmarks.control.placement [--mbps 400] [--edits 300] [--seed 1]
+    python -m benchmarks.control.placement [--mbps 400] [--edits 300] [--seed 1] [--machines 8]
 
 Segments are drawn, not compiled, so this measures placement alone. Times are CPU time.
 """
@@ -12,9 +12,11 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from itertools import pairwise
 from statistics import median
 
 from tasuki.fabric import Demand, Fabric, Needs, Port, Refusal, Service, TableNeed
+from tasuki.fabric.changes import share_out
 from tasuki.forwarding import Register
 from tasuki.place import Bookings, Chain, ChainSegment, Network, Outage, Placed, Placement, place, route
 from tasuki.workload import clos
@@ -85,6 +87,18 @@ def summary(bookings: Bookings) -> str:
     return f"  {hops / pps:.2f} hops by traffic, {len(bookings.occupancy().stages)} switches hold tables"
 
 
+def between_machines(fabric: Fabric, bookings: Bookings) -> str:
+    sent_pps, pps = Counter[str](), 0.0
+    for chain, placement in bookings.placed.values():
+        rates = {(d.from_port, d.to_port): d.pps for d in chain.service.demand}
+        pps += sum(rates.values())
+        for way in placement.routes:
+            for sender, receiver in pairwise(map(fabric.machines.get, way.path)):
+                sent_pps[sender] += way.share * rates[way.from_port, way.to_port] * (sender != receiver)
+    changes, busiest = sent_pps.total() / pps, max(sent_pps.values()) / pps
+    return f"  a packet changes machines {changes:.2f} times, and leaves the busiest {busiest:.2f} times"
+
+
 def submit(network: Network, bookings: Bookings, chain: Chain, figures: Figures) -> None:
     old: Placed | None = bookings.release(chain.name)
     others = {name: crossed(placement) for name, (_, placement) in bookings.placed.items()}
@@ -138,14 +152,17 @@ def main() -> None:
     parser.add_argument("--mbps", type=float, default=1000)
     parser.add_argument("--edits", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--machines", type=int, default=1)
     arguments = parser.parse_args()
     rng, bookings = random.Random(arguments.seed), Bookings()
-    network = Network(clos(pods=30, racks=14, planes=8, spines=15, mbps=arguments.mbps))
+    fabric = clos(pods=30, racks=14, planes=8, spines=15, mbps=arguments.mbps)
+    fabric = fabric.on_machines(share_out(fabric, {}, list(map(str, range(arguments.machines)))))
+    network = Network(fabric)
 
     figures = Figures("first placement")
     for number in range(TENANTS):
         submit(network, bookings, draw_chain(rng, network.fabric, number), figures)
-    print(figures, summary(bookings), sep="\n")
+    print(figures, summary(bookings), between_machines(fabric, bookings), sep="\n")
     print(reroute(network, bookings, "primary paths", lambda _: frozenset()))
     drained = frozenset(rng.sample(network.switches, DRAINED))
     print(reroute(network, bookings, f"{DRAINED} switches drained", lambda _: drained))
@@ -156,7 +173,7 @@ def main() -> None:
         segments, index = list(chain.segments), rng.randrange(len(chain.segments))
         segments[index] = draw_segment(rng, f"{chain.name}:edit{edit}", segments[index].registers)
         submit(network, bookings, replace(chain, segments=tuple(segments)), figures)
-    print(figures, summary(bookings), sep="\n")
+    print(figures, summary(bookings), between_machines(fabric, bookings), sep="\n")
 
 
 if __name__ == "__main__":

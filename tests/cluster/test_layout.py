@@ -25,6 +25,13 @@ def test_a_domain_stays_on_one_machine_and_the_control_plane_is_spread(tmp_path)
         assert {machine[name] for name in blueprint.names(role)} == set(HOSTS)
 
 
+def test_every_machine_gets_its_share_of_the_spines():
+    fabric = clos(pods=6, racks=8, planes=4, spines=2)
+    hosts = {name: f"127.0.0.{number}" for number, name in enumerate("abcd", 1)}
+    processes = draft_cluster(fabric, hosts, control_hosts={}, first_port=7400).processes
+    assert sorted(processes[name].machine for name in fabric.switches if "spine" in name) == list("aabbccdd")
+
+
 def test_no_address_or_device_id_is_given_twice(tmp_path):
     blueprint = draft_cluster(clos(pods=6), HOSTS, control_hosts={"d": "127.0.0.2"}, first_port=7400)
     addresses = [blueprint.address(name, port) for name, p in blueprint.processes.items() for port in p.ports]

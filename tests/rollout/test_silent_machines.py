@@ -104,21 +104,28 @@ def test_a_first_version_serves_the_ports_in_reach():
     assert (cluster.deployment("a").live_version, cluster.deployment("a").unreachable_ports) == (None, (3,))
 
 
-def with_a_machine_said_off(racks: tuple[int, ...], segments: str = "x", domains: str = "z") -> Scenario:
+def with_a_machine_said_off(racks: tuple[int, ...], domains: str = "z", no_hosts: str = "") -> Scenario:
     fabric = machines("vwxyz")
     cluster = Scenario(fabric.on_machines({n: "z" if n[0] in domains else n[0] for n in fabric.neighbours}))
-    cluster.deploy("a", segments, racks=racks)
+    build, avoid = cluster.build("a", "x", racks=racks), frozenset(f"{each}-spine" for each in no_hosts)
+    cluster.acknowledge("a", build, cluster.propose("a", build, avoid=avoid))
+    cluster.settle()
     cut_off(cluster, set(outages.nodes_on(cluster.situation, "z")))
     cluster.wait(10)
     cluster.change(outages.say_off, "z", "operator")
     return cluster
 
 
-def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_are_back():
-    cluster = with_a_machine_said_off(racks=(0, 4))
+@pytest.mark.parametrize(("no_hosts", "noticed_after_s"), [("z", 0), ("wxy", 0.1)])
+def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_are_back(
+    no_hosts, noticed_after_s
+):
+    """A host on the machine runs packets under its old routes, until a neighbour says that those are gone."""
+    cluster = with_a_machine_said_off(racks=(0, 4), no_hosts=no_hosts)
     skip(cluster, 55)
     cluster.wait(4)
     cluster.wiring.cut.clear()
+    cluster.wait(noticed_after_s)
     first = len(cluster.promises.packets)
     cluster.wait(2)
     heal(cluster)

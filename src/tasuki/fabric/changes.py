@@ -1,6 +1,6 @@
 """Two fabrics side by side: how they differ, and the fabrics on the way from one to the other."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import astuple, dataclass, replace
 
@@ -118,18 +118,36 @@ def _old_models(old: Fabric, new: Fabric) -> dict[str, SwitchModel]:
 
 
 def share_out(fabric: Fabric, placed: Mapping[str, str], machines: Sequence[str]) -> dict[str, str]:
-    """Give a machine to each node that is not yet `placed`. A domain stays on one, with most of its links."""
+    """Give a machine to each node that is not yet `placed`. A domain stays on one, with most of its links.
+
+    A machine's load is its share of the processes plus its share of the traffic. Busy domains go first.
+    """
     domains = defaultdict(list)
     for switch in fabric.switches.values():
         domains[switch.domain].append(switch.name)
     for endpoint in fabric.endpoints.values():
         domains[fabric.switches[endpoint.switches[0]].domain].append(endpoint.name)
-    load, chosen = Counter(placed.values()), {}
-    for domain in sorted(domains.values(), key=len, reverse=True):
+    traffic = _shares_of_traffic(fabric)
+    weights = {name: share + 1 / len(traffic) for name, share in traffic.items()}
+    load, chosen = defaultdict[str, float](float), {}
+    for name, machine in placed.items():
+        load[machine] += weights.get(name, 0.0)
+    for domain in sorted(domains.values(), key=lambda d: (-sum(map(traffic.__getitem__, d)), -len(d))):
         homes = [placed[name] for name in domain if name in placed]
         machine = homes[0] if homes else min(machines, key=load.__getitem__)
         for name in domain:
             if name not in placed:
                 chosen[name] = machine
-                load[machine] += 1
+                load[machine] += weights[name]
     return chosen
+
+
+def _shares_of_traffic(fabric: Fabric) -> dict[str, float]:
+    """Estimate each node's share of the traffic between domains, by the capacity of its links to others."""
+    shares, switches = dict.fromkeys(fabric.neighbours, 0.0), fabric.switches
+    between = [link for link in fabric.links if switches[link.a].domain != switches[link.b].domain]
+    total_mbps = 2 * sum(link.mbps for link in between)
+    for link in between:
+        for end in (link.a, link.b):
+            shares[end] += link.mbps / total_mbps
+    return shares

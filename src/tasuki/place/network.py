@@ -3,7 +3,7 @@
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cache, cached_property, lru_cache, partial
-from itertools import compress
+from itertools import compress, pairwise
 from operator import itemgetter
 from statistics import median
 
@@ -18,6 +18,9 @@ from tasuki.place.model import Load, Outage, most_route_entries
 
 FAR = 1 << 20
 """The distance to a node that cannot be reached."""
+
+MACHINE_CHANGE_HOPS = 4.0
+"""What a link between two machines costs beyond its hop. See journal/decisions/changes-of-machine.md."""
 
 _KEPT_VIEWS = 8
 _KEPT_DISTANCES = 1024
@@ -48,6 +51,9 @@ class Network:
         self.typical_mbps = median([link.mbps for link in fabric.links] or [np.inf])
         domains = [switch.domain for switch in fabric.switches.values()]
         _, self.domain = np.unique(domains, return_inverse=True)
+        machines = fabric.machines
+        self.changes_machine = np.array([machines.get(a) != machines.get(b) for a, b in self.links], np.bool_)
+        self.spans_machines = bool(self.changes_machine.any())
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
@@ -87,6 +93,12 @@ class Network:
                 shared[int(group.kind == "domain")] |= self._group_masks(group.nodes)
         return np.asarray(shared.sum(axis=0), dtype=np.float64)
 
+    def machine_changes(self, nodes: Iterable[str]) -> int:
+        """Counts how often a packet changes machines, at least, if it visits these nodes in turn."""
+        if not self.spans_machines:
+            return 0
+        return sum(a != b for a, b in pairwise(map(self.fabric.machines.get, nodes)))
+
     def without(self, outage: Outage) -> "View":
         """The network as routes see it during an outage, and without drained links. Views are cached."""
         return self._views(outage.nodes | outage.draining, outage.links | self.fabric.drained_links)
@@ -118,6 +130,7 @@ class View:
         self.first_link = np.concatenate(([0], np.cumsum(degree)))
         self.link_ends = network.link_ends[kept]
         self._kept_links = kept
+        self._changes_machine = network.changes_machine[kept]
         self._linked = degree > 0
         self._offsets = self.first_link[:-1][self._linked]
         ones = np.ones(len(self.link_ends), np.float32)
@@ -151,10 +164,19 @@ class View:
         distances = np.array(self.distances(goal), dtype=np.float64)
         return np.where(distances < FAR, distances, np.inf)
 
-    def cheapest_onward(self, costs: Vector) -> Vector:
-        """For each switch, the least of hops to a switch plus that switch's cost, with a hop or more."""
+    def costs_from_all(self, goal: str, machine_hops: float = MACHINE_CHANGE_HOPS) -> Vector:
+        """Like `hops_from_all`, with `machine_hops` more for each change of machine on the way."""
+        hops = self.hops_from_all(goal)
+        if not self.network.spans_machines:
+            return hops
+        nearest = np.where(hops == hops.min(), hops, np.inf)
+        return np.minimum(nearest, self.cheapest_onward(nearest, machine_hops))
+
+    def cheapest_onward(self, costs: Vector, machine_hops: float) -> Vector:
+        """For each switch, the least cost of a way to a switch plus that switch's own, with a hop or more."""
+        link_costs = 1 + machine_hops * self._changes_machine if self.network.spans_machines else 1.0
         while True:
-            onward = 1 + self.least_by_switch(costs[self.link_ends])
+            onward = self.least_by_switch(costs[self.link_ends] + link_costs)
             if not (onward < costs).any():
                 return onward
             costs = np.minimum(costs, onward)

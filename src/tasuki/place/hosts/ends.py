@@ -31,7 +31,7 @@ def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
             received[to_port] = received.get(to_port, 0.0) + amount
 
     def mean(weights: Mapping[int, float]) -> Vector:
-        hops = [view.hops_from_all(traffic.endpoints[port]) for port in weights]
+        hops = [view.costs_from_all(traffic.endpoints[port]) for port in weights]
         return np.asarray(np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()]))
 
     every = dict.fromkeys(traffic.endpoints, 1.0)

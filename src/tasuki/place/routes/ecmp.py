@@ -8,7 +8,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 from tasuki.place.model import Load
-from tasuki.place.network import FAR
+from tasuki.place.network import FAR, MACHINE_CHANGE_HOPS
 from tasuki.place.routes.paths import (
     SPARING,
     Ledger,
@@ -221,17 +221,22 @@ class EcmpRouter:
             extended = []
             for host in hosts if shortest else ():
                 options = [(length + hops(stops[-1], host), stops) for length, stops in shortest]
-                length, stops = min(options, key=itemgetter(0))
+                length, stops = min(options, key=lambda each: each[0] + self._price_of_machines(each[1]))
                 extended.append((length, (*stops, host)))
             shortest = extended
         finished = []
         for length, stops in shortest:
             if length < FAR and all(hops(*ends) < FAR for ends in self._tails(port, stops[-1]).values()):
-                finished.append((self._flaws(port, length, stops[-1], hops), stops))
+                finished.append((self._flaws(port, length, stops, hops), stops))
         return min(finished, key=itemgetter(0))[1] if finished else None
 
-    def _flaws(self, port: int, hops_so_far: int, last_host: str, hops: _Hops) -> _Flaws:
-        demands = self._traffic.mbps[port]
+    def _price_of_machines(self, stops: Path) -> float:
+        """Prices the changes of machine between these stops, in hops. With `max_hops` it only breaks ties."""
+        hops = MACHINE_CHANGE_HOPS if self._max_hops == FAR else 1 / (len(self._hosts) + 2)
+        return hops * self._view.network.machine_changes(stops)
+
+    def _flaws(self, port: int, hops_so_far: int, stops: Path, hops: _Hops) -> _Flaws:
+        demands, last_host = self._traffic.mbps[port], stops[-1]
         unreached: list[float] = []
         is_too_long = False
         weights = weighted_hops = 0.0
@@ -242,7 +247,8 @@ class EcmpRouter:
                 unreached.append(mbps)
             else:
                 weights += mbps + _IDLE_PAIR_MBPS
-                weighted_hops += (mbps + _IDLE_PAIR_MBPS) * tail_hops
+                cost = tail_hops + self._price_of_machines((*stops, endpoint))
+                weighted_hops += (mbps + _IDLE_PAIR_MBPS) * cost
         return _Flaws(
             sum(unreached), len(unreached), is_too_long, hops_so_far + weighted_hops / (weights or 1)
         )

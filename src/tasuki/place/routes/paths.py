@@ -22,7 +22,8 @@ BYPASS_SLACK_HOPS = 4
 _PLENTY_OF_ENTRIES = 48
 """For each port and each segment."""
 
-# Link metrics, in hops. The first three only choose among paths of one length.
+# Link metrics, in hops. The first four only choose among paths of one length.
+_MACHINE_CHANGE_METRIC = 0.4
 _NEW_SWITCH_METRIC = 0.2
 _IDLE_SWITCH_METRIC = 0.1
 _SCATTER_METRIC = 0.05
@@ -139,6 +140,7 @@ class Pathfinder:
         self.footprint: set[str] = set()
         self.entries_are_scarce = entries_are_scarce(view.network, chain, occupancy)
         self._occupancy = occupancy
+        self._machines = view.network.fabric.machines if view.network.spans_machines else {}
         self._entries_wanted = len(chain.service.ports) + len(chain.segments)
         self._salt = zlib.crc32(chain.name.encode())
         self._known: dict[Link, list[Path]] = defaultdict(list)
@@ -189,6 +191,8 @@ class Pathfinder:
             if near is None or len(near) - 1 > fewest + slack_hops:
                 shorter = query._replace(most_hops=len(near) - 2) if near else query
                 near = self._search(shorter, None, most_visits) or near
+            elif self._machines and not slack_hops and self.view.network.machine_changes(near) > 1:
+                near = self._search(query._replace(most_hops=fewest), None, most_visits) or near
             if near:
                 self.remember(near)
         return near
@@ -256,7 +260,7 @@ class Pathfinder:
             last_steps.add(start)
         if not any(allows((node, goal)) for node in last_steps):
             return None
-        index, distances = view.network.index, view.distances(goal)
+        index, distances, machines = view.network.index, view.distances(goal), self._machines
         heap: list[tuple[float, float, Path, Collection[str]]] = [(0.0, 0.0, (start,), ())]
         closed = {goal, *obstacles.nodes} - {start}
         while heap and most_visits:
@@ -282,7 +286,11 @@ class Pathfinder:
                 if len(path) + hops_left <= most_hops:
                     reached = cost + 1 + (metrics.get(step) or self._link_metric(step))
                     reached += 0.0 if step in footprint else _NEW_SWITCH_METRIC
-                    heapq.heappush(heap, (reached + _GREED * hops_left, reached, (*path, step), ()))
+                    ahead = _GREED * hops_left
+                    if machines:
+                        reached += _MACHINE_CHANGE_METRIC * (machines.get(step) != machines.get(path[-1]))
+                        ahead += _MACHINE_CHANGE_METRIC * (machines.get(step) != machines.get(goal))
+                    heapq.heappush(heap, (reached + ahead, reached, (*path, step), ()))
         return None
 
     def _link_metric(self, switch: str) -> float:
