@@ -12,14 +12,16 @@ import contextlib
 import itertools
 import json
 import random
+import select
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import grpc
@@ -72,10 +74,11 @@ class Tenant:
         address = "{}:{}".format(*self._host.getsockname())
         self._keys = json.loads(probe.deployment(fabric, vni, large_size=size, deliver_to=address))
         self._keys["entries"] = f"{name}.entries.json"
-        self.tables = {table["name"]: table for table in self._keys["program"]["pipelines"][0]["tables"]}
+        self.program, self.demand = self._keys["program"], self._keys["demand"][0]
+        self.tables = {table["name"]: table for table in self.program["pipelines"][0]["tables"]}
         self.tables[probe.LARGE]["support_timeout"] = True
         host, port = client.endpoint(next(iter(fabric.endpoints))).vxlan.split(":")
-        self._entrance = host, int(port)
+        self.entrance = host, int(port)
 
     def rows(self, keys: Sequence[int]) -> list[api.Row]:
         return [probe.large_row(self.depth, key, value_of(key)) for key in keys]
@@ -91,8 +94,12 @@ class Tenant:
         self._file.write_text(json.dumps(self._keys))
         self.run("apply", self._file, "--wait")
 
+    def discard_delivered(self) -> None:
+        while select.select([self._host], [], [], 0.1)[0]:
+            self._host.recv(2000)
+
     def check(self, key: int, expected: int = 0) -> None:
-        self._host.sendto(vxlan_header(self._vni) + probe.FRAME.pack(key, 0, 0, 0), self._entrance)
+        self._host.sendto(vxlan_header(self._vni) + probe.FRAME.pack(key, 0, 0, 0), self.entrance)
         found = probe.FRAME.unpack(self._host.recv(2000)[VXLAN_HEADER_BYTES:])[1]
         if found != (expected or value_of(key)):
             raise RuntimeError(f"A packet with key {key} met {found}.")
@@ -102,6 +109,8 @@ class Tenant:
             self.tables[table]["max_size"] += 8
             with timed(what):
                 self.apply()
+            latest = max(self.client.versions(self.name), key=lambda each: each.version)
+            print(f"    of which in the cluster: {sum(latest.phases_s.values()):.2f} s")
             self.check(random.choice(keys))
         for what in ("trace", "trace again"):
             key = random.choice(keys)
@@ -169,15 +178,17 @@ class Updates:
         )
 
     def inserting(self, keys: Sequence[int], timeout_s: int) -> bytes:
-        request = p4r.WriteRequest(device_id=1, election_id=self._controller.election_id)
-        for key in keys:
-            entry = request.updates.add(type=p4r.Update.INSERT).entity.table_entry
-            entry.table_id, entry.idle_timeout_ns = self._table.preamble.id, timeout_s * 10**9
-            entry.match.add(field_id=1).exact.value = key.to_bytes(4)
-            entry.match.add(field_id=2).exact.value = b"\1"
-            entry.action.action.action_id = self._table.action_refs[0].id
-            entry.action.action.params.add(param_id=1, value=value_of(key).to_bytes(3))
-        return request.SerializeToString()
+        """One update is encoded and filled in for each key, so that the client is not the bottleneck."""
+        request = p4r.WriteRequest()
+        entry = request.updates.add(type=p4r.Update.INSERT).entity.table_entry
+        entry.table_id, entry.idle_timeout_ns = self._table.preamble.id, timeout_s * 10**9
+        entry.match.add(field_id=1).exact.value = b"KKKK"
+        entry.match.add(field_id=2).exact.value = b"\1"
+        entry.action.action.action_id = self._table.action_refs[0].id
+        entry.action.action.params.add(param_id=1, value=b"VVV")
+        form = request.SerializeToString().replace(b"%", b"%%").replace(b"KKKK", b"%b").replace(b"VVV", b"%b")
+        head = p4r.WriteRequest(device_id=1, election_id=self._controller.election_id).SerializeToString()
+        return head + b"".join([form % (key.to_bytes(4), value_of(key).to_bytes(3)) for key in keys])
 
 
 def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], spare: list[int]) -> None:
@@ -197,7 +208,8 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
         controller.bid(1)
         write, updates = channel.unary_unary("/p4.v1.P4Runtime/Write"), Updates(controller)
         requests = [updates.inserting(batch, 3600) for batch in batches[1::2]]
-        with timed("batches over P4Runtime", sum(map(len, batches[1::2]))):
+        rows = sum(map(len, batches[1::2]))
+        with edits_beside(neighbour, "meanwhile"), timed("batches over P4Runtime", rows):
             list(pool.map(write, requests))
         with timed(f"an idle time-out of {IDLE_TIMEOUT_S} s"):
             write(updates.inserting([spare.pop()], IDLE_TIMEOUT_S))
@@ -210,6 +222,23 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
     tenant.time_changes(keys)
 
 
+@contextlib.contextmanager
+def small_cluster(store: str) -> Iterator[tuple[Leader, Tenant, Callable[[str, int, int], Tenant]]]:
+    """Yield the leader, a live neighbour, and what makes a tenant of a name, a VNI and a table's size."""
+    with tempfile.TemporaryDirectory() as scratch:
+        command("fabric", "clos", "--pods", 4, "--spines", 2, "--out", file := Path(scratch) / "fabric.json")
+        fabric, state = load_fabric(file.read_bytes()), Path(scratch) / "state"
+        with running_cluster(fabric, state, store=store) as cluster, Client.from_state(state) as client:
+            status, new_tenant = client.cluster(), partial(Tenant, state, client, fabric)
+            host, port = status.orchestrators[status.leader].split(":")
+            neighbour = new_tenant("neighbour", 1, SPARE_ROWS)
+            neighbour.write_file([])
+            neighbour.apply()
+            with edits_beside(neighbour, "alone"):
+                time.sleep(3)
+            yield Leader(host, int(port), cluster.token), neighbour, new_tenant
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rows", type=int, default=1_000_000)
@@ -220,30 +249,18 @@ def main() -> None:
     sys.stdout.reconfigure(line_buffering=True)
     keys = random.sample(range(1 << 32), options.rows + SPARE_ROWS)
     keys, spare, size = keys[SPARE_ROWS:], keys[:SPARE_ROWS], options.size or len(keys)
-    parts, vnis = options.only or ["file", "written", "list"], itertools.count(1, 2)
-    with tempfile.TemporaryDirectory() as scratch:
-        command("fabric", "clos", "--pods", 4, "--spines", 2, "--out", file := Path(scratch) / "fabric.json")
-        fabric, state = load_fabric(file.read_bytes()), Path(scratch) / "state"
-        with (
-            running_cluster(fabric, state, store=options.store) as cluster,
-            Client.from_state(state) as client,
-        ):
-            status = client.cluster()
-            host, port = status.orchestrators[status.leader].split(":")
-            tenant = neighbour = Tenant(state, client, fabric, "neighbour", next(vnis), SPARE_ROWS)
-            neighbour.write_file([])
-            neighbour.apply()
-            with edits_beside(neighbour, "alone"):
-                time.sleep(3)
-            if "file" in parts:
-                tenant = Tenant(state, client, fabric, "file", next(vnis), size)
-                from_a_file(tenant, neighbour, list(keys), spare)
-            if "written" in parts:
-                tenant = Tenant(state, client, fabric, "written", next(vnis), size)
-                written(tenant, neighbour, Leader(host, int(port), cluster.token), keys, spare)
-            if "list" in parts:
-                with timed("entries list"):
-                    tenant.run("entries", "list", tenant.name)
+    parts, vnis = options.only or ["file", "written", "list"], itertools.count(3, 2)
+    with small_cluster(options.store) as (leader, neighbour, new_tenant):
+        tenant = neighbour
+        if "file" in parts:
+            tenant = new_tenant("file", next(vnis), size)
+            from_a_file(tenant, neighbour, list(keys), spare)
+        if "written" in parts:
+            tenant = new_tenant("written", next(vnis), size)
+            written(tenant, neighbour, leader, keys, spare)
+        if "list" in parts:
+            with edits_beside(neighbour, "meanwhile"), timed("entries list"):
+                tenant.run("entries", "list", tenant.name)
 
 
 if __name__ == "__main__":
