@@ -7,11 +7,13 @@ walk. A new kind of thing to write needs a `Kind`, a case in `pack` and `unpack`
 
 import enum
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
+from tasuki.entries import _keys
 from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
 from tasuki.p4 import (
     EGRESS_SESSIONS,
@@ -24,6 +26,7 @@ from tasuki.p4 import (
     TableSignature,
     rekeying,
 )
+from tasuki.p4.entries import ROW_ID_BITS
 from tasuki.p4.metering.rates import direct_rate_match
 
 ORDER_BITS = 24
@@ -136,6 +139,14 @@ def are_surely_all_new(changes: bytes) -> bool:
     return not (changes.endswith(_NOT_NEW) or _AFTER_A_CHANGE_THAT_IS_NOT_NEW.search(changes))
 
 
+def count_and_start(encoded: bytes, at: int = 0) -> tuple[int, int]:
+    """Return the length of the encoded list that is `at` some byte, and where its first member begins."""
+    if (head := encoded[at]) not in _COUNT_BYTES:
+        return head - _NO_SOURCES, at + 1
+    start = at + 1 + _COUNT_BYTES[head]
+    return int.from_bytes(encoded[at + 1 : start]), start
+
+
 # Values
 
 
@@ -175,10 +186,7 @@ def own_calls_in(kind: Kind, value: bytes) -> int:
         return sum(source.weight for source in sources_in(body_in(value)))
     if kind is not Kind.ROW or has_sources(value):
         return 0
-    head, at = value[_ORDER_BYTES + 2], _ORDER_BYTES + 3
-    count = (
-        int.from_bytes(value[at : at + _COUNT_BYTES[head]]) if head in _COUNT_BYTES else head - _NO_SOURCES
-    )
+    count, _ = count_and_start(value, _ORDER_BYTES + 2)
     return count if count > 1 else 0
 
 
@@ -275,6 +283,13 @@ def unpack_row_key(key: bytes, table: TableSignature) -> tuple[tuple[Match, ...]
 def state_id(key: bytes, table: TableSignature) -> int:
     """Return the number under which a row's count, rates and buckets are kept."""
     return rekeying.state_id(*unpack_row_key(key, table), table.key_changes)
+
+
+def state_ids(keys: list[bytes], table: TableSignature) -> Sequence[int]:
+    """Return each key's `state_id`. Usual keys take a tenth of the time that way."""
+    ranges = sum((key.kind == "range") << place for place, key in enumerate(table.keys))
+    ids = None if table.key_changes else _keys.row_ids(keys, ranges, xxh3_64_intdigest, ROW_ID_BITS)
+    return [state_id(key, table) for key in keys] if ids is None else memoryview(ids).cast("Q")
 
 
 def item_of(row: Entry, order: int) -> tuple[bytes, bytes]:

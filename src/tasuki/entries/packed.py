@@ -39,7 +39,10 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def open(self) -> tuple[list[bytes], list[bytes]]:
         """Return the keys and the values."""
-        return _decode_columns(zstandard.decompress(self.compressed))
+        return _decode_columns(self.decompressed())
+
+    def decompressed(self) -> bytes:
+        return zstandard.decompress(self.compressed)
 
     def items(self) -> Iterator[tuple[bytes, bytes]]:
         return zip(*self.open(), strict=True)

@@ -122,7 +122,12 @@ def _divided_chunks(
         return {number: Chunk.of(*each) for number, each in columns.items()}
 
     def at_home(chunk: Chunk) -> dict[int, Chunk]:
-        dividing = partial(parts_of, chunk, lambda key: (order.home(key),))
+        def dividing() -> dict[int, Chunk]:
+            keys, values = chunk.open()
+            homes = order.homes(keys)
+            columns = zip(order.by_home(homes, keys), order.by_home(homes, values), strict=True)
+            return {number: Chunk.of(*own) for number, own in enumerate(columns) if own[0]}
+
         inputs = table.keys, order.shards.count, order.shards.is_steered
         return recall("chunk by shard", chunk, inputs, dividing, size_bytes=2 * len(chunk.compressed))
 
@@ -172,27 +177,23 @@ class Divider:
         """Once it is open, the rows of the directory."""
         return self._order.directory(self._rows.boundaries)
 
-    def divide(
-        self, changes: Sequence[Change], earlier: Callable[[], Iterable[Change]]
-    ) -> Steps[dict[str, list[Change]]]:
-        """Return changes by shard. `earlier` gives changes with the same sum as all that it has divided."""
-        divided = yield from self._by_number(changes, earlier)
-        return {self._name_of(number): own for number, own in divided.items()}
-
-    def _by_number(
-        self, changes: Sequence[Change], earlier: Callable[[], Iterable[Change]]
-    ) -> Steps[dict[int, list[Change]]]:
+    def divide(self, changes: bytes, earlier: Callable[[], Iterable[Change]]) -> Steps[dict[str, bytes]]:
+        """Return encoded changes by shard. `earlier` gives changes with the sum of all that it divided."""
         yield from self.open()
         if isinstance(self._rows, AtHome):
-            divided = yield from _divided(self._rows, changes)
-            if not self._rows.is_overfull:
-                return divided
-            yield from self._keep_all_rows(earlier())
-        return (yield from _divided(self._rows, changes))
+            divided = yield from self._rows.divide(changes)
+            if self._rows.is_overfull:
+                yield from self._keep_all_rows(earlier())
+        if isinstance(self._rows, InOrder):
+            divided = yield from _divided(self._rows, items.decode_changes(changes))
+        return {self._name_of(number): own for number, own in divided.items()}
 
     def _read_base(self) -> Steps[None]:
-        yield from _catch_up(self._rows, self._inserts())
-        if isinstance(self._rows, AtHome) and self._rows.is_overfull:
+        self._rows = at_home = AtHome(self._order)
+        base = self._base
+        for keys in (c.open()[0] for c in base.chunks) if isinstance(base, PackedItems) else [list(base)]:
+            yield from at_home.add(keys)
+        if at_home.is_overfull:
             yield from self._keep_all_rows(())
 
     def _keep_all_rows(self, changes: Iterable[Change]) -> Steps[None]:
@@ -209,17 +210,17 @@ def _in_steps(changes: Iterable[Change]) -> Iterator[list[Change]]:
     return iter(lambda: list(islice(remaining, _CHANGES_IN_A_STEP)), [])
 
 
-def _catch_up(rows: AtHome | InOrder, changes: Iterable[Change]) -> Steps[None]:
+def _catch_up(rows: InOrder, changes: Iterable[Change]) -> Steps[None]:
     for some in _in_steps(changes):
         rows.apply(some)
         yield
 
 
-def _divided(rows: AtHome | InOrder, changes: Iterable[Change]) -> Steps[dict[int, list[Change]]]:
+def _divided(rows: InOrder, changes: Iterable[Change]) -> Steps[dict[int, bytes]]:
     divided: dict[int, list[Change]] = defaultdict(list)
     for some in _in_steps(changes):
         for number, own in enumerate(rows.apply(some)):
             if own:
                 divided[number] += own
         yield
-    return divided
+    return {number: items.encode(own) for number, own in divided.items()}

@@ -15,6 +15,7 @@ A steered table's positions are the coordinates of `steering`, and its directory
 Banks hold rows by this rule, so a change to it needs a new `COMPILER_VERSION`.
 """
 
+from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import lru_cache, partial
@@ -24,6 +25,8 @@ from xxhash import xxh3_64_digest
 
 from tasuki import p4
 from tasuki.entries import Change, items
+from tasuki.entries._keys import changed_keys, changes_by_home, steered_homes
+from tasuki.entries.rows import Steps
 from tasuki.p4 import TableSignature
 from tasuki.shards.sharding import TableShards
 from tasuki.shards.steering import CRC_BITS, Coordinates, to_shard
@@ -33,6 +36,7 @@ _KEY_OFFSET = _HASH_BYTES + _RANK_BYTES + _ORDER_BYTES
 _HIGHEST_RANK = (1 << 8 * _RANK_BYTES) - 1
 _AFTER_ALL = b"\xff" * 256
 _LENGTH_BYTES = 2
+_KEYS_IN_A_STEP = 500
 
 Items = dict[bytes, bytes]
 
@@ -56,6 +60,19 @@ class Order:
     def home(self, key: bytes) -> int:
         hashed = xxh3_64_digest(key) if self._is_exact else self.position(key, 0)
         return bisect_right(self._home_boundaries, hashed)
+
+    def homes(self, keys: list[bytes]) -> bytes:
+        """Return each key's `home`."""
+        if self._is_exact:
+            return bytes(map(partial(bisect_right, self._home_boundaries), map(xxh3_64_digest, keys)))
+        return bytes(map(self.home, keys))
+
+    def by_home(self, homes: bytes, values: Iterable[bytes]) -> list[list[bytes]]:
+        """Sort values into a list for each shard, given each one's home."""
+        lists: list[list[bytes]] = [[] for _ in range(self.shards.count)]
+        for home, value in zip(homes, values, strict=True):
+            lists[home].append(value)
+        return lists
 
     def position(self, key: bytes, order: int) -> bytes:
         """A log may have rows of another version, with other keys. They get some position too."""
@@ -123,6 +140,12 @@ class _SteeredOrder(Order):
     def home(self, key: bytes) -> int:
         return bisect_right(self._home_boundaries, self._coordinate(items.numbers_in(key)))
 
+    def homes(self, keys: list[bytes]) -> bytes:
+        exact = dict(self._coordinates.exact)
+        exact_bits = array("Q", [exact.get(place, 0) for place in range(self._key_count)]).tobytes()
+        homes = steered_homes(keys, exact_bits, self.shards.count) if self._coordinates.exact_bits else None
+        return homes or bytes(map(self.home, keys))
+
     def position(self, key: bytes, order: int) -> bytes:
         numbers = items.numbers_in(key)
         length = sum(map(int.bit_count, numbers[1::2])) % (1 << 8 * _LENGTH_BYTES)
@@ -169,14 +192,24 @@ class AtHome:
     def is_overfull(self) -> bool:
         return self._order.needs_all_rows or max(self._counts) > self._order.room
 
-    def apply(self, changes: Iterable[Change]) -> list[list[Change]]:
-        """Return each shard's changes. They are wrong if it `is_overfull` before or after."""
-        divided: list[list[Change]] = [[] for _ in self._counts]
-        for change in changes:
-            home = self._order.home(change.key)
-            divided[home].append(change)
-            self._counts[home] += change.is_new - (change.value is None)
-        return divided
+    def add(self, keys: list[bytes]) -> Steps[None]:
+        """Count the rows of a base."""
+        homes = yield from self._homes(keys)
+        self._counts = [count + homes.count(number) for number, count in enumerate(self._counts)]
+
+    def divide(self, changes: bytes) -> Steps[dict[int, bytes]]:
+        """Return encoded changes by shard. They are wrong if it `is_overfull` before or after."""
+        divided = changes_by_home(changes, (yield from self._homes(changed_keys(changes))))
+        for home, _, added_rows in divided:
+            self._counts[home] += added_rows
+        return {home: own for home, own, _ in divided}
+
+    def _homes(self, keys: list[bytes]) -> Steps[bytes]:
+        homes = bytearray()
+        for start in range(0, len(keys), _KEYS_IN_A_STEP):
+            homes += self._order.homes(keys[start : start + _KEYS_IN_A_STEP])
+            yield
+        return bytes(homes)
 
 
 class InOrder:

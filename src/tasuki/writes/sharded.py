@@ -12,7 +12,7 @@ from functools import partial
 from itertools import islice
 
 from tasuki.entries import Catalog, Change, Kind, Space
-from tasuki.entries.items import decode_changes, encode
+from tasuki.entries.items import decode_changes
 from tasuki.entries.rows import Steps
 from tasuki.forwarding.feeds import Record
 from tasuki.p4 import Entry
@@ -73,8 +73,8 @@ class ShardedLog(Log):
                         changes[Space(space.kind, name)] = encoded
                 else:
                     earlier = partial(_changes_to, space, records, index)
-                    by_shard = yield from self._dividers[space.name].divide(decode_changes(encoded), earlier)
-                    changes |= {Space(space.kind, name): encode(own) for name, own in by_shard.items()}
+                    by_shard = yield from self._dividers[space.name].divide(encoded, earlier)
+                    changes |= {Space(space.kind, name): own for name, own in by_shard.items()}
             divided.append(Record(records[index].revision, changes))
         return divided
 

@@ -37,13 +37,15 @@ def test_a_late_order_spares_a_cell_that_has_been_read_or_has_counted_since_the_
     assert counter.nonzero().keys() == left
 
 
-def test_slots_that_are_taken_at_once_are_as_those_taken_one_by_one():
-    random, at_once, singly, held = Random(1), RowCounters([3, 4]), RowCounters([3, 4]), []
+def test_a_cell_has_one_slot_of_its_own_until_each_take_is_released():
+    random, rows, held = Random(1), RowCounters([3, 4]), []
     for turn in range(300):
-        cells = random.choices(range(10 + 10 * turn), k=4)
-        slots = list(at_once.take_all(cells))
-        assert slots == list(map(singly.take, cells))
-        held += slots
+        held += [(cell, rows.take(cell)) for cell in random.choices(range(10 + 10 * turn), k=4)]
         for _ in range(random.choice([0, 0, 3])):
-            at_once.release(slot := held.pop(random.randrange(len(held))))
-            singly.release(slot)
+            rows.release(held.pop(random.randrange(len(held)))[1])
+        found = {
+            (cell, slot) for cell in range(10 + 10 * turn) if (slot := rows.slots.find(cell)) is not None
+        }
+        assert found == {(3, 0), (4, 1), *held}
+        assert all(rows.slots[slot] == cell for cell, slot in found)
+    assert len(rows.slots) <= len(found) + 3

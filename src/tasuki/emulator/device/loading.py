@@ -5,10 +5,13 @@ It takes nobody's word for a cost. The caches last only as long as the loader.
 
 import functools
 import weakref
+from array import array
 from collections.abc import Mapping
+from dataclasses import replace
 
 from tasuki import p4
 from tasuki.emulator import engine
+from tasuki.emulator.device.worker import WithWords
 from tasuki.entries import banks
 from tasuki.errors import InputError
 from tasuki.fabric import StageUse, SwitchModel, layout_faults, needs_of, overuse, stage_use
@@ -50,8 +53,9 @@ def segment_image(program: bytes) -> engine.SegmentImage:
     return _compiler(program).image
 
 
-def bank_image(program: bytes, bank: bytes) -> engine.BankImage:
-    return _compiler(program).bank_image(banks.load_bank(bank, _program(program)))
+def bank_image(program: bytes, bank: bytes) -> WithWords[engine.BankImage]:
+    image = _compiler(program).bank_image(banks.load_bank(bank, _program(program)))
+    return WithWords(replace(image, words=array("Q")), len(image.words), image.words)
 
 
 def fit_together(program: bytes, bank: bytes, other: bytes) -> bool:

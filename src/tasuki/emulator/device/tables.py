@@ -7,6 +7,8 @@ program and bank as the document that it was sent, and leaves parsing to its `Lo
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from mmap import mmap
+from typing import cast
 
 from tasuki.digests import digest
 from tasuki.emulator import engine
@@ -90,7 +92,7 @@ class Tables:
             raise InputError(f"A bank of segment {key.segment} does not have the digest {key.digest}.")
         segment = self.segments[key.segment]
         image = loader.run(loading.bank_image, segment.program, content)
-        return HeldBank(content, segment.engine.add_bank(image))
+        return HeldBank(content, image.result.bank_in(cast(mmap, image.words), image.count))
 
 
 def check_pipeline(config: DeviceConfig, model: SwitchModel, held: Tables, loader: Loader) -> FittingPipeline:

@@ -11,12 +11,16 @@ import os
 import signal
 import sys
 import threading
+from array import array
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from mmap import mmap
 from multiprocessing.connection import Connection, Pipe
-from typing import Any, NamedTuple, NoReturn, TypeVar, TypeVarTuple, cast
+from typing import Any, Generic, NamedTuple, NoReturn, TypeVar, TypeVarTuple, cast
 
 from tasuki import priorities
+from tasuki.emulator.engine.memory import WORD_BYTES, room_to_wrap
 from tasuki.errors import UnavailableError
 
 T = TypeVar("T")
@@ -55,6 +59,18 @@ class OneAtATime:
         return await asyncio.shield(working)
 
 
+@dataclass(frozen=True, slots=True)
+class WithWords(Generic[T]):
+    """A loader's result, and `count` words that go straight into their `room_to_wrap` in the switch.
+
+    Pickled, a bank of a million rows was copied five times more, which took as long as laying it out.
+    """
+
+    result: T
+    count: int
+    words: "array[int] | mmap | None"
+
+
 class _Fork(NamedTuple):
     pid: int
     connection: Connection
@@ -82,7 +98,7 @@ class Loader:
                 self._fork = self._fork or _start()
                 with _killed_after(self._longest_step_s, self._fork.pid):
                     self._fork.connection.send((work, arguments))
-                    outcome = self._fork.connection.recv()
+                    outcome = _receive(self._fork.connection)
             except (EOFError, OSError) as error:
                 self._dismiss()
                 raise UnavailableError(f"The switch's loader failed: {error!r}.") from error
@@ -146,5 +162,22 @@ def _outcome(work: Callable[..., object], arguments: tuple[Any, ...]) -> object:
 def _send(connection: Connection, outcome: object) -> None:
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(max(limit, _RECURSION_LIMIT))
-    connection.send(outcome)
+    if isinstance(outcome, WithWords):
+        connection.send(replace(outcome, words=None))
+        with open(connection.fileno(), "wb", closefd=False) as pipe:
+            pipe.write(outcome.words or b"")
+    else:
+        connection.send(outcome)
     sys.setrecursionlimit(limit)
+
+
+def _receive(connection: Connection) -> object:
+    if not isinstance(outcome := connection.recv(), WithWords):
+        return outcome
+    words = room_to_wrap(outcome.count)
+    unread = memoryview(words)[: outcome.count * WORD_BYTES]
+    while unread:
+        if not (size_bytes := os.readv(connection.fileno(), [unread])):
+            raise EOFError
+        unread = unread[size_bytes:]
+    return replace(outcome, words=words)

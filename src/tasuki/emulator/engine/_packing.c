@@ -1,22 +1,12 @@
 /* Turns many items at once into the words of a replica's changes, or of a bank's table. See packing.py.
  * Its twins are `Replica._pack_row` and tables.py, which also take whatever this passes over.
  */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdbool.h>
-
-typedef unsigned char u8;
-typedef uint64_t u64;
-typedef unsigned __int128 Number;
+#include "../../entries/_items.h"
+#include "_slots.h"
 
 /* As in native/rows.c. */
 enum { DELETE, PUT };
 enum { CHANGE_KIND, CHANGE_RANK, CHANGE_ORDER, CHANGE_HEAD_WORDS };
-enum { MOST_KEYS = 32 };
-
-typedef struct {
-    const u8 *at, *end;
-} Text;
 
 /* A key or an argument: its first bit in a change, its width, and for a key whether it is a range. */
 typedef struct {
@@ -27,7 +17,9 @@ typedef struct {
     const Field *keys;
     Py_ssize_t key_count, key_words, change_words, branch_word;
     int has_priorities;
-    PyObject *actions, *names;
+    PyObject *actions, *hash; /* The hash is None unless rows need their ids. */
+    unsigned long long ranges;
+    int id_bits;
     /* The action of the last row. */
     Text action;
     u64 branch;
@@ -35,76 +27,26 @@ typedef struct {
     Py_ssize_t argument_count;
 } Format;
 
-static inline Text text_of(PyObject *bytes) {
-    const u8 *at = (const u8 *)PyBytes_AS_STRING(bytes);
-    return (Text){at, at + PyBytes_GET_SIZE(bytes)};
-}
-
-static inline bool take_big_endian(Text *text, size_t size, Number *number) {
-    if (size > sizeof *number || size > (size_t)(text->end - text->at))
-        return false;
-    for (*number = 0; size--;)
-        *number = *number << 8 | *text->at++;
-    return true;
-}
-
-static inline u8 take_byte(Text *text) {
-    return text->at < text->end ? *text->at++ : 0xC1; /* which MessagePack never uses */
-}
-
-static inline bool take_number(Text *text, u64 bits, Number *number) {
-    u8 head = *number = take_byte(text);
-    size_t size = head == 0xC4 ? take_byte(text) : head >= 0xCC && head <= 0xCF ? 1u << (head - 0xCC) : SIZE_MAX;
-    return (head < 0x80 || take_big_endian(text, size, number)) && (bits >= 128 || !(*number >> bits));
-}
-
-static inline bool take_array(Text *text, Py_ssize_t count) {
-    Number found;
-    u8 head = take_byte(text);
-    return count < 16 ? head == (0x90 | count) : head == 0xDC && take_big_endian(text, 2, &found) && found == (u64)count;
-}
-
 static inline void set_bits(u64 *words, u64 position, Number number) {
     for (u64 shift = position % 64, at = position / 64; number; number >>= 64 - shift, shift = 0)
         words[at++] |= (u64)number << shift;
 }
 
-static char *put_digits(char *at, Number number, unsigned base) {
-    if (number >= base)
-        at = put_digits(at, base == 16 ? number >> 4 : (u64)number / 10, base);
-    *at = "0123456789abcdef"[base == 16 ? (u64)number & 15 : (u64)number % 10];
-    return at + 1;
-}
-
-/* It also notes the text of which `p4.row_id` is the hash, if `names` are wanted. */
 static bool pack_key(const Format *format, Text text, u64 *change) {
-    char name[32 + MOST_KEYS * (4 * sizeof(Number) + 2)], *at = name;
     Number priority, first, second;
     if (!take_array(&text, 1 + 2 * format->key_count) || !take_number(&text, 31, &priority))
         return false;
-    at = put_digits(at, priority, 10);
     for (const Field *key = format->keys; key < format->keys + format->key_count; key++) {
         if (!take_number(&text, key->bits, &first) || !take_number(&text, key->bits, &second) ||
             (key->is_range ? first > second : (second & ~first) != 0))
             return false;
         set_bits(change, key->position, first);
         set_bits(change + format->key_words, key->position, second);
-        if (format->names) {
-            *at++ = ' ';
-            at = put_digits(at, key->is_range ? first : second, 16);
-            *at++ = key->is_range ? '-' : '&';
-            at = put_digits(at, key->is_range ? second : first, 16);
-        }
     }
     change[CHANGE_RANK] = format->has_priorities ? priority : 0;
     for (Py_ssize_t i = 0; !format->has_priorities && i < format->key_words; i++)
         change[CHANGE_RANK] += __builtin_popcountll(change[CHANGE_HEAD_WORDS + i]);
-    if (!format->names)
-        return true;
-    PyObject *made = PyBytes_FromStringAndSize(name, at - name);
-    bool is_noted = made && !PyList_Append(format->names, made);
-    Py_XDECREF(made);
-    return is_noted;
+    return true;
 }
 
 static bool take_action(Format *format, Text *text) {
@@ -151,55 +93,113 @@ static PyObject *zeroed(size_t words, u64 **at) {
     return made;
 }
 
+static int read_format(PyObject *layout, Format *format) {
+    if (!PyArg_ParseTuple(layout, "y#nnnpO!KOi", &format->keys, &format->key_count, &format->key_words,
+                          &format->change_words, &format->branch_word, &format->has_priorities, &PyDict_Type,
+                          &format->actions, &format->ranges, &format->hash, &format->id_bits))
+        return 0;
+    format->key_count /= sizeof(Field);
+    return 1;
+}
+
+/* `change` is all zeros. An item with no `value` is deleted. */
+static bool pack_item(Format *format, Text key, const Text *value, u64 *change, u64 *id) {
+    return format->key_count <= MOST_KEYS && pack_key(format, key, change) &&
+           (!value || pack_value(format, *value, change)) &&
+           (!value || format->hash == Py_None || find_row_id(key, format->ranges, format->hash, format->id_bits, id));
+}
+
+static bool pack_change(Format *format, Text *text, u64 *change, u64 *id) {
+    Change taken;
+    return take_change(text, &taken) && pack_item(format, taken.key, taken.value.at ? &taken.value : NULL, change, id);
+}
+
 static PyObject *pack_changes(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Format format = {0};
-    PyObject *keys, *values, *names;
-    if (!PyArg_ParseTuple(arguments, "O!O!(y#nnnpO!)O", &PyList_Type, &keys, &PyList_Type, &values, &format.keys,
-                          &format.key_count, &format.key_words, &format.change_words, &format.branch_word,
-                          &format.has_priorities, &PyDict_Type, &format.actions, &names))
+    PyObject *encoded, *slots;
+    Py_ssize_t start, count;
+    if (!PyArg_ParseTuple(arguments, "SnnO&O", &encoded, &start, &count, read_format, &format, &slots))
         return NULL;
-    format.key_count /= sizeof(Field);
-    format.names = PyList_Check(names) ? names : NULL;
-    if (format.key_count > MOST_KEYS || PyList_GET_SIZE(keys) != PyList_GET_SIZE(values))
-        Py_RETURN_NONE;
-    u64 *change = NULL;
-    PyObject *changes = zeroed(PyList_GET_SIZE(keys) * format.change_words, &change);
-    for (Py_ssize_t i = 0; changes && i < PyList_GET_SIZE(keys); i++, change += format.change_words) {
-        PyObject *key = PyList_GET_ITEM(keys, i), *value = PyList_GET_ITEM(values, i);
-        if (!PyBytes_Check(key) || !pack_key(&format, text_of(key), change) ||
-            (value != Py_None && !(PyBytes_Check(value) && pack_value(&format, text_of(value), change)))) {
-            Py_DECREF(changes);
-            return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-        }
+    if (start < 0 || count < 0 || start > PyBytes_GET_SIZE(encoded))
+        return PyErr_Format(PyExc_ValueError, "there are no such changes");
+    Text whole = text_of(encoded), text = {whole.at + start, whole.end};
+    u64 *words = NULL, *ids = NULL, stride = format.change_words;
+    PyObject *changes = zeroed(count * stride, &words), *room_for_ids = zeroed(count + SLOTS_AHEAD, &ids);
+    bool is_usual = changes && room_for_ids;
+    for (Py_ssize_t i = 0; is_usual && i < count; i++)
+        is_usual = pack_change(&format, &text, words + i * stride, ids + i);
+    for (Py_ssize_t i = 0; is_usual && Py_IS_TYPE(slots, &SlotsType) && i < count; i++, words += stride) {
+        prefetch_slot((Slots *)slots, ids[i + SLOTS_AHEAD]);
+        if (words[CHANGE_KIND] == PUT)
+            is_usual = take_slot((Slots *)slots, ids[i], words + CHANGE_HEAD_WORDS + 2 * format.key_words);
     }
-    return changes;
+    Py_XDECREF(room_for_ids);
+    if (is_usual)
+        return Py_BuildValue("Nn", changes, text.at - whole.at);
+    Py_XDECREF(changes);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *pack_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Format format = {0};
+    PyObject *columns;
+    Py_buffer rows, ranks, ids;
+    if (!PyArg_ParseTuple(arguments, "SO&w*w*w*", &columns, read_format, &format, &rows, &ranks, &ids))
+        return NULL;
+    u64 count = ranks.len / sizeof(u64), row_bytes = (format.change_words - CHANGE_HEAD_WORDS) * sizeof(u64);
+    u64 *change = NULL;
+    PyObject *room = zeroed(format.change_words, &change);
+    Text keys = text_of(columns), key, value;
+    bool is_usual = room && ids.len == ranks.len && (u64)rows.len == count * row_bytes &&
+                    take_array(&keys, 2) && take_array(&keys, count);
+    Text values = keys;
+    for (u64 i = 0; is_usual && i < count; i++)
+        is_usual = take_bytes(&values, &key);
+    is_usual = is_usual && take_array(&values, count);
+    for (u64 i = 0; is_usual && i < count; i++) {
+        memset(change, 0, format.change_words * sizeof(u64));
+        is_usual = take_bytes(&keys, &key) && take_bytes(&values, &value) &&
+                   pack_item(&format, key, &value, change, (u64 *)ids.buf + i);
+        memcpy((u8 *)rows.buf + i * row_bytes, change + CHANGE_HEAD_WORDS, row_bytes);
+        ((u64 *)ranks.buf)[i] = change[CHANGE_RANK];
+    }
+    Py_XDECREF(room);
+    PyBuffer_Release(&rows);
+    PyBuffer_Release(&ranks);
+    PyBuffer_Release(&ids);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(is_usual);
+}
+
+static inline void exchange(u64 *words, u64 count, u64 one, u64 other) {
+    for (u64 i = 0, kept; i < count; i++)
+        kept = words[one * count + i], words[one * count + i] = words[other * count + i], words[other * count + i] = kept;
 }
 
 static PyObject *sort_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    const u64 *changes, *ids;
-    Py_ssize_t size, ids_size, stride;
-    if (!PyArg_ParseTuple(arguments, "y#ny#", &changes, &size, &stride, &ids, &ids_size))
+    PyObject *given[3];
+    unsigned long long slot_word;
+    if (!PyArg_ParseTuple(arguments, "YYYK", &given[0], &given[1], &given[2], &slot_word))
         return NULL;
-    if (stride <= CHANGE_HEAD_WORDS)
-        return PyErr_Format(PyExc_ValueError, "a change must have a row");
+    if (PyByteArray_GET_SIZE(given[1]) != PyByteArray_GET_SIZE(given[2]))
+        return PyErr_Format(PyExc_ValueError, "each row must have a rank and an id");
     enum { RANKS = MOST_KEYS * 128 + 1 };
-    size_t count = size / sizeof(u64) / stride, row_words = stride - CHANGE_HEAD_WORDS, next[RANKS] = {0};
-    size_t id_count = ids_size / sizeof(u64) == count ? count : 0;
-    u64 *rows = NULL, *ranks = NULL, *sorted_ids = NULL;
-    PyObject *found = Py_BuildValue("NNN", zeroed(count * row_words, &rows), zeroed(count, &ranks),
-                                    zeroed(id_count, &sorted_ids));
-    for (size_t i = 0; i < count; i++)
-        next[changes[i * stride + CHANGE_RANK] % RANKS]++;
-    for (size_t rank = RANKS, before = 0; rank--;)
-        before += next[rank], next[rank] = before - next[rank];
-    for (size_t i = 0; found && i < count; i++, changes += stride) {
-        size_t place = next[changes[CHANGE_RANK] % RANKS]++;
-        memcpy(rows + place * row_words, changes + CHANGE_HEAD_WORDS, row_words * sizeof(u64));
-        ranks[place] = changes[CHANGE_RANK] << 32 | place;
-        if (id_count)
-            sorted_ids[place] = ids[i];
+    u64 *rows = (u64 *)PyByteArray_AS_STRING(given[0]), *ranks = (u64 *)PyByteArray_AS_STRING(given[1]);
+    u64 *ids = (u64 *)PyByteArray_AS_STRING(given[2]), count = PyByteArray_GET_SIZE(given[1]) / sizeof(u64);
+    u64 row_words = count ? PyByteArray_GET_SIZE(given[0]) / sizeof(u64) / count : 0, next[RANKS], ends[RANKS] = {0};
+    for (u64 i = 0; i < count; i++)
+        ends[ranks[i] %= RANKS]++;
+    for (u64 rank = RANKS, before = 0; rank--;)
+        next[rank] = before, ends[rank] = before += ends[rank];
+    for (u64 rank = 0; rank < RANKS; rank++)
+        for (u64 from, to; (from = next[rank]) < ends[rank];)
+            if ((to = next[ranks[from]]++) != from)
+                exchange(rows, row_words, from, to), exchange(ranks, 1, from, to), exchange(ids, 1, from, to);
+    for (u64 place = 0; place < count; place++) {
+        ranks[place] = ranks[place] << 32 | place;
+        if (slot_word < row_words)
+            rows[place * row_words + slot_word] = place;
     }
-    return found;
+    Py_RETURN_NONE;
 }
 
 static PyObject *hash_table(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -232,11 +232,15 @@ static struct PyModuleDef module = {
     .m_methods = (PyMethodDef[]){
         {"pack_changes", pack_changes, METH_VARARGS, NULL},
         {"sort_rows", sort_rows, METH_VARARGS, NULL},
+        {"pack_rows", pack_rows, METH_VARARGS, NULL},
         {"hash_table", hash_table, METH_VARARGS, NULL},
         {0},
     },
 };
 
 PyMODINIT_FUNC PyInit__packing(void) {
-    return PyModule_Create(&module);
+    PyObject *made = PyModule_Create(&module);
+    if (made && PyModule_AddType(made, &SlotsType))
+        Py_CLEAR(made);
+    return made;
 }

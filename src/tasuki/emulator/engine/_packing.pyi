@@ -1,12 +1,30 @@
-from collections.abc import Sequence
+from array import array
+
+class Slots:
+    """The cell of each slot. The given `cells` have the first slots, for good."""
+
+    def __init__(self, cells: array[int], seed: int, /) -> None: ...
+    def __len__(self) -> int: ...
+    def __getitem__(self, slot: int, /) -> int: ...
+    def find(self, cell: int, /) -> int | None: ...
+    def take(self, cell: int, /) -> int:
+        """Return a cell's slot, which stays its own until each `take` has had its `release`."""
+
+    def release(self, slot: int, /) -> int | None:
+        """Return how many takes are left, or None if the slot had none."""
 
 def pack_changes(
-    keys: list[bytes], values: Sequence[bytes | None], layout: object, names: list[bytes] | None, /
-) -> bytearray | None:
-    """Return a change for each item, or None if one is unusual. `names` gets the text of each `row_id`."""
+    encoded: bytes, start: int, count: int, layout: object, slots: Slots | None, /
+) -> tuple[bytearray, int] | None:
+    """Lay out so many changes from a byte on, and return where they end. If one is unusual, take no slot."""
 
-def sort_rows(changes: bytes, change_words: int, ids: bytes, /) -> tuple[bytearray, bytearray, bytearray]:
-    """Return the changes' rows with the highest rank first, their ranks, and any `ids` in that order."""
+def sort_rows(rows: bytearray, ranks: bytearray, ids: bytearray, slot_word: int, /) -> None:
+    """Put the highest rank first. Add each row's place to its rank, and to any `slot_word` that it has."""
+
+def pack_rows(
+    columns: bytes, layout: object, rows: memoryview, ranks: memoryview, ids: memoryview, /
+) -> bool:
+    """Lay out the items of a decompressed chunk. Return False if one is unusual."""
 
 def hash_table(
     rows: bytearray, row_words: int, key_words: int, start: int, stop: int, seed: int, /

@@ -1,11 +1,13 @@
 """A direct counter, whose counts outlast the banks and the rows that made them."""
 
+import random
 import weakref
 from array import array
 from collections.abc import Iterable
 from itertools import compress, count
 
-from tasuki.emulator.engine.memory import Counts, zeroed
+from tasuki.emulator.engine._packing import Slots
+from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
 
 _SLOTS_FOR_WRITES = 1 << 22
 """They cost nothing until they count."""
@@ -22,77 +24,45 @@ class RowCounters:
 
     def __init__(self, cells: Iterable[int], *, remembers: bool = True, takes_writes: bool = True) -> None:
         self.remembers = remembers
-        self._cells = array("Q", cells)
-        self.values = zeroed(2 * (len(self._cells) + (_SLOTS_FOR_WRITES if takes_writes else 1)))
+        self.slots = Slots(array("Q", cells), random.getrandbits(WORD_BITS))
+        self.values = zeroed(2 * (len(self.slots) + (_SLOTS_FOR_WRITES if takes_writes else 1)))
         self._words = memoryview(self.values).cast("Q")
-        self._bank_rows = len(self._cells)
-        self._slots: dict[int, int] | None = None
-        self._uses = array("I", [0]) * self._bank_rows
-        self._free: list[int] = []
+        self._bank_rows = len(self.slots)
         self._of_freed_slots: Counts = {}
 
     def take(self, cell: int) -> int:
         """Return a row's slot, which stays its own until each `take` has had its `release`."""
-        slots = self._slots_by_cell()
-        if cell not in slots:
-            if not self._free:
-                self._free.append(len(self._cells))
-                self._cells.append(0)
-                self._uses.append(0)
-            slots[cell] = self._free.pop()
-            self._cells[slots[cell]] = cell
-        slot = slots[cell]
-        if slot >= self._bank_rows:
-            self._uses[slot] += 1
-        return slot
+        return self.slots.take(cell)
 
-    def take_all(self, cells: list[int]) -> Iterable[int]:
-        """`take` each. That is quicker if all are new, as when a switch catches up."""
-        slots, new_slots = self._slots_by_cell(), range(len(self._cells), len(self._cells) + len(cells))
-        added = dict(zip(cells, new_slots, strict=True))
-        if self._free or len(added) < len(cells) or not slots.keys().isdisjoint(cells):
-            return list(map(self.take, cells))
-        slots.update(added)
-        self._cells.fromlist(cells)
-        self._uses += array("I", [1]) * len(cells)
-        return new_slots
-
-    def release(self, slot: int) -> None:
-        if slot >= len(self._uses) or not self._uses[slot] or self._slots is None:
-            return
-        self._uses[slot] -= 1
-        if not self._uses[slot]:
-            del self._slots[self._cells[slot]]
+    def release(self, slot: int) -> bool:
+        """Say whether the slot is still taken."""
+        takes_left = self.slots.release(slot)
+        if takes_left == 0 and self._words[2 * slot]:
             if self.remembers:
-                _add(self._of_freed_slots, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
+                _add(self._of_freed_slots, self.slots[slot], *self._words[2 * slot : 2 * slot + 2])
             self._words[2 * slot] = self._words[2 * slot + 1] = 0
-            self._free.append(slot)
+        return bool(takes_left)
 
     def release_all(self) -> None:
-        for slot in range(self._bank_rows, len(self._uses)):
-            for _ in range(self._uses[slot]):
-                self.release(slot)
+        for slot in range(self._bank_rows, len(self.slots)):
+            while self.release(slot):
+                pass
 
     def add_to(self, counts: Counts) -> None:
         for cell, (packets, octets) in self._of_freed_slots.items():
             _add(counts, cell, packets, octets)
-        for slot in compress(count(), self._words[: 2 * len(self._cells) : 2]):
-            _add(counts, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
+        for slot in compress(count(), self._words[: 2 * len(self.slots) : 2]):
+            _add(counts, self.slots[slot], *self._words[2 * slot : 2 * slot + 2])
 
     def add_cell_to(self, counts: Counts, cell: int) -> None:
         _add(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))
-        if (slot := self._slots_by_cell().get(cell)) is not None:
+        if (slot := self.slots.find(cell)) is not None:
             _add(counts, cell, *self._words[2 * slot : 2 * slot + 2])
 
     def forget(self, cell: int) -> None:
         self._of_freed_slots.pop(cell, None)
-        if (slot := self._slots_by_cell().get(cell)) is not None:
+        if (slot := self.slots.find(cell)) is not None:
             self._words[2 * slot] = self._words[2 * slot + 1] = 0
-
-    def _slots_by_cell(self) -> dict[int, int]:
-        if self._slots is None:
-            self._slots = {each: slot for slot, each in enumerate(self._cells)}
-        return self._slots
 
 
 class DirectCounter:

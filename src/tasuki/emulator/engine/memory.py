@@ -29,7 +29,14 @@ def zeroed(words: int) -> mmap.mmap:
 
 def wrapping(words: "array[int]") -> mmap.mmap:
     """The words, padded to a power of two so that the machine can wrap addresses and need not check them."""
-    padded_words = 1 << len(words).bit_length()
+    buffer = room_to_wrap(len(words))
+    buffer.write(words)
+    return buffer
+
+
+def room_to_wrap(word_count: int) -> mmap.mmap:
+    """Return the zeroed buffer that `wrapping` puts so many words in."""
+    padded_words = 1 << word_count.bit_length()
     if padded_words < _HUGE_PAGE_WORDS // 2:
         buffer = zeroed(padded_words)
     else:
@@ -37,7 +44,6 @@ def wrapping(words: "array[int]") -> mmap.mmap:
         buffer = zeroed(max(padded_words, _HUGE_PAGE_WORDS))
         with contextlib.suppress(OSError):
             buffer.madvise(mmap.MADV_HUGEPAGE)
-    buffer.write(words)
     return buffer
 
 

@@ -1,12 +1,12 @@
 """Lays many items out at once, in native code. Python takes 10 µs a row, which a drain cannot wait for.
 
-Each function returns None where a row is unusual. The caller then lays the rows out one by one.
+Each function gives up where a row is unusual. The caller then lays the rows out one by one.
 """
 
 import random
 from array import array
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -15,18 +15,13 @@ from tasuki.emulator.engine import _packing
 from tasuki.emulator.engine.indexes import Group, Index, are_few_groups, index_of_groups
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
 from tasuki.emulator.engine.row_format import RowFormat
+from tasuki.entries import items
 from tasuki.entries.packed import PackedItems
 from tasuki.p4.entries import ROW_ID_BITS
 
+_CHANGES_AT_ONCE = 2000
 CHANGE_HEAD_WORDS = 3
 """As in native/rows.c: a change is its kind, its row's rank and order, and then the row as a bank has it."""
-
-
-class Changes(NamedTuple):
-    """`ids` has each row's `state_id`, if its table has a direct counter. The counters' slots are 0."""
-
-    words: bytearray
-    ids: list[int]
 
 
 class LaidOut(NamedTuple):
@@ -57,28 +52,25 @@ class Packer:
             if (branch := form.branches.get((name, True))) is not None and word <= self.change_words:
                 actions[name.encode()] = branch, places.tobytes()
         sizes = form.key.words, self.change_words, branch_word
-        self._layout = keys.tobytes(), *sizes, form.has_priorities, actions
+        ranges = sum(field.is_range << place for place, field in enumerate(form.key.fields))
+        ids = ranges, xxh3_64_intdigest if form.has_counter else None, ROW_ID_BITS
+        self._layout = keys.tobytes(), *sizes, form.has_priorities, actions, *ids
 
-    def changes(self, keys: list[bytes], values: Sequence[bytes | None]) -> Changes | None:
-        names: list[bytes] | None = [] if self._form.has_counter else None
-        words = _packing.pack_changes(keys, values, self._layout, names) if self._is_usual else None
-        if words is None:
-            return None
-        shift = WORD_BITS - ROW_ID_BITS
-        return Changes(words, [hashed >> shift for hashed in map(xxh3_64_intdigest, names or ())])
+    def changes(self, encoded: bytes, slots: _packing.Slots | None) -> Iterator[tuple[bytearray, int]]:
+        """Yield the words and the count of some of a record's changes at a time, until some are unusual."""
+        left, at = items.count_and_start(encoded)
+        while self._is_usual and (count := min(left, _CHANGES_AT_ONCE)):
+            if (packed := _packing.pack_changes(encoded, at, count, self._layout, slots)) is None:
+                return
+            (words, at), left = packed, left - count
+            yield words, count
 
     def lay_out(self, packed: PackedItems) -> LaidOut | None:
         """The table has no priorities. So its rows of one rank have one mask, and are one group."""
-        parts, ids = [], array("Q")
-        for chunk in packed.chunks:
-            if (changes := self.changes(*chunk.open())) is None:
-                return None
-            parts.append(changes.words)
-            ids.extend(changes.ids)
-        rows, ranks, cells = _packing.sort_rows(b"".join(parts), self.change_words, ids.tobytes())
         key_words, row_words = self._form.key.words, self.change_words - CHANGE_HEAD_WORDS
-        if self._form.has_counter:
-            memoryview(rows).cast("Q")[2 * key_words :: row_words] = array("Q", range(len(packed)))
+        if not (self._is_usual and (in_order := self._rows_by_rank(packed))):
+            return None
+        rows, ranks, cells = in_order
         groups, start, places = [], 0, memoryview(ranks).cast("Q")
         while start < len(places):
             stop = bisect_right(places, -(places[start] >> 32), start, key=lambda word: -(word >> 32))
@@ -90,3 +82,19 @@ class Packer:
         if not are_few_groups(len(groups), len(places)):
             return None
         return LaidOut(rows, bytes(ranks), array("Q", cells), index_of_groups(groups, self._form.key))
+
+    def _rows_by_rank(self, packed: PackedItems) -> tuple[bytearray, bytes, bytes] | None:
+        """Return the rows with the highest rank first, their ranks, and their ids if they are counted."""
+        count, row_words, start = len(packed), self.change_words - CHANGE_HEAD_WORDS, 0
+        rows, ranks, ids = (bytearray(count * words * WORD_BYTES) for words in (row_words, 1, 1))
+        for chunk in packed.chunks:
+            parts = (
+                memoryview(whole).cast("Q")[start * words : (start + chunk.count) * words]
+                for whole, words in ((rows, row_words), (ranks, 1), (ids, 1))
+            )
+            if not _packing.pack_rows(chunk.decompressed(), self._layout, *parts):
+                return None
+            start += chunk.count
+        slot_word = self.data_word - CHANGE_HEAD_WORDS if self._form.has_counter else row_words
+        _packing.sort_rows(rows, ranks, ids, slot_word)
+        return rows, bytes(ranks), bytes(ids) if self._form.has_counter else b""

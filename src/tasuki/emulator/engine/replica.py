@@ -13,7 +13,6 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from itertools import compress
 from mmap import MADV_DONTNEED, MADV_NOHUGEPAGE, MAP_PRIVATE, PAGESIZE, mmap
 from typing import Protocol
 
@@ -31,7 +30,6 @@ Exclusive = Callable[[], AbstractContextManager[object]]
 """Keeps packets out for as long as it is entered."""
 
 _CHANGES_IN_A_STEP = 500
-_CHANGES_PACKED_AT_ONCE = 2000
 _LISTS_IN_A_STEP_BYTES = 1 << 20
 _ROWS_COLLECTED_IN_A_STEP = 10_000
 _ROOM_FOR_CALLS_WORDS = 1 << 30, 1 << 27, 1 << 24
@@ -123,15 +121,17 @@ class Replica:
                 continue
             if space.name not in self._written:
                 self._begin_table(space.name)
-            form, changes = self._formats[space.name][1], items.decode_changes(encoded)
-            for start in range(0, len(changes), _CHANGES_PACKED_AT_ONCE):
-                some = changes[start : start + _CHANGES_PACKED_AT_ONCE]
-                if space.kind is Kind.ROW and (words := self._pack_usual_rows(form, some)):
+            form, done = self._formats[space.name][1], 0
+            if space.kind is Kind.ROW and form.name not in self._written_bucket_cells:
+                slots = self.counters[form.name].slots if form.has_counter else None
+                for words, count in self._packers[form.name].changes(encoded, slots):
                     self._write(form, record.revision, words)
-                    if self._step.is_full_after(None, count=len(some)):
+                    done += count
+                    if self._step.is_full_after(None, count=count):
                         yield
-                else:
-                    yield from self._apply_one_by_one(form, space.kind, record.revision, some)
+            if done < items.count_and_start(encoded)[0]:
+                rest = items.decode_changes(encoded)[done:]
+                yield from self._apply_one_by_one(form, space.kind, record.revision, rest)
 
     def _apply_one_by_one(
         self, form: RowFormat, kind: Kind, revision: int, changes: Sequence[Change]
@@ -151,21 +151,6 @@ class Replica:
     def _write(self, form: RowFormat, revision: int, words: bytearray) -> None:
         with self._exclusive():
             self._written[form.name].apply(revision, bytes(words))
-
-    def _pack_usual_rows(self, form: RowFormat, changes: Sequence[Change]) -> bytearray | None:
-        """Return what `_pack_row` gives for each change, or None if one of them needs that."""
-        packer, values = self._packers[form.name], [change.value for change in changes]
-        if form.name in self._written_bucket_cells:
-            return None
-        if (packed := packer.changes([change.key for change in changes], values)) is None:
-            return None
-        slots = memoryview(packed.words).cast("Q")[packer.data_word :: packer.change_words]
-        if packed.ids and all(values):
-            slots[:] = array("Q", self.counters[form.name].take_all(packed.ids))
-        else:
-            for place, cell in compress(enumerate(packed.ids), values):
-                slots[place] = self.counters[form.name].take(cell)
-        return packed.words
 
     def _has_made_a_long_list(self) -> bool:
         """Say whether the lists made since the last yes come to a step's work. Padding can outweigh a row."""

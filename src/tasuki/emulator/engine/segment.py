@@ -114,6 +114,10 @@ class BankImage:
     presets: Mapping[str, Mapping[int, bytes]]
     bucket_cells: Mapping[str, Mapping[int, int]]
 
+    def bank_in(self, words: mmap, used_words: int) -> Bank:
+        """Return the bank, given the `room_to_wrap` that its words have been put in."""
+        return Bank(words, used_words, self.ranks, self.cells, self.presets, self.bucket_cells)
+
 
 class Compiler:
     """Makes the images of one program. They can be sent to another process.
@@ -163,8 +167,7 @@ class RunningSegment:
 
     @staticmethod
     def add_bank(image: BankImage) -> Bank:
-        words = wrapping(image.words)
-        return Bank(words, len(image.words), image.ranks, image.cells, image.presets, image.bucket_cells)
+        return image.bank_in(wrapping(image.words), len(image.words))
 
     def replica(self, bank: Bank, exclusive: Exclusive = contextlib.nullcontext, epoch: int = 0) -> Replica:
         """Returns a bank that can be written to, with no writes yet. Its rows count in this epoch."""

@@ -12,6 +12,7 @@
 
 enum { DELETE, PUT, SET_DEFAULT };
 enum { CHANGE_KIND, CHANGE_RANK, CHANGE_ORDER, CHANGE_HEAD_WORDS };
+enum { ROWS_AHEAD = 8 }; /* Each row that is changed misses the cache, so later ones are fetched meanwhile. */
 enum { MOST_MASKS = 8, NO_SLOT = -1 };
 static const u64 NEVER = UINT64_MAX;
 
@@ -146,18 +147,27 @@ static void count_out(Rows *self, const Row *row) {
     }
 }
 
+static inline void prefetch_row(const Row *row) {
+    for (size_t line = 0; row && line < 3; line++)
+        __builtin_prefetch((const char *)row + 64 * line);
+}
+
 static void grow(Rows *self) {
     Row **old = self->buckets;
     u64 old_count = self->wrap + 1;
     self->wrap = 2 * old_count - 1;
     self->buckets = zeros(2 * old_count * sizeof *old);
-    for (u64 i = 0; i < old_count; i++)
+    for (u64 i = 0; i < old_count; i++) {
+        const Row *later = old[(i + ROWS_AHEAD) & (old_count - 1)];
+        prefetch_row(old[(i + 2 * ROWS_AHEAD) & (old_count - 1)]);
+        prefetch_row(later ? later->next : NULL);
         for (Row *row; (row = old[i]);) {
             Row **bucket = bucket_of(self, row->words);
             old[i] = row->next;
             row->next = *bucket;
             *bucket = row;
         }
+    }
     free(old);
 }
 
@@ -218,9 +228,14 @@ static PyObject *rows_apply(Rows *self, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "Ky#", &revision, &changes.bytes, &changes.length))
         return NULL;
     const u64 *at = (const u64 *)changes.bytes;
-    for (size_t left = changes.length / sizeof(u64) / stride; left--; at += stride)
+    for (size_t left = changes.length / sizeof(u64) / stride; left--; at += stride) {
+        if (left >= 2 * ROWS_AHEAD) {
+            __builtin_prefetch(bucket_of(self, at + 2 * ROWS_AHEAD * stride + CHANGE_HEAD_WORDS));
+            prefetch_row(*bucket_of(self, at + ROWS_AHEAD * stride + CHANGE_HEAD_WORDS));
+        }
         change(self, revision, Py_MIN(at[CHANGE_KIND], SET_DEFAULT), at[CHANGE_RANK], at[CHANGE_ORDER],
                at + CHANGE_HEAD_WORDS);
+    }
     Py_RETURN_NONE;
 }
 
