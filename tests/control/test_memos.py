@@ -47,11 +47,11 @@ def documents(family: str, count: int) -> list[dict]:
     ]
 
 
-def compiled(document: dict, last: Compiled | None, target=Segment):
+def compiled(document: dict, last: Compiled | None, target=Segment, on_draft=None):
     request = read_request("a", json.dumps(document).encode())
     job = CompileJob("a@0", "a", 1, request.digest, LIMITS, (last.build,) if last else (), OUT_OF_TIME_S)
     try:
-        return compile_version(job, request, last.blobs if last else {}, target)
+        return compile_version(job, request, last.blobs if last else {}, target, on_draft=on_draft)
     except InputError as error:
         return str(error)
 

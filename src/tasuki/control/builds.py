@@ -3,12 +3,12 @@
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from typing import Any, Protocol
 
 import msgspec
 
-from tasuki.control.inheritance import inherit_arrays, registers_as_cut
+from tasuki.control.inheritance import Arrays, inherit_arrays, registers_as_cut
 from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
@@ -20,7 +20,9 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding.pages import RegisterCopy
 from tasuki.memo import recall, without_memo
 from tasuki.p4 import (
+    EGRESS_SESSIONS,
     FAN_OUT_TABLES,
+    INGRESS_SESSIONS,
     MEMORY_FOR_A_BYTE_OF_CODE,
     Entries,
     Program,
@@ -36,13 +38,14 @@ from tasuki.p4 import (
     unused_rows,
     unused_tables,
 )
-from tasuki.p4.limits import words
+from tasuki.p4.limits import LARGE_ROWS_BYTES, words
 from tasuki.p4.presets import write_presets
+from tasuki.p4.runtime import load_presets
 from tasuki.p4runtime.p4info import packet_out_fields
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.place.reserve import memory_faults
-from tasuki.rollout import Build, Compiled, CompileJob
+from tasuki.rollout import Build, Compiled, CompileJob, Draft
 from tasuki.shards import ArrayShards, Sharding, program_for_banks
 from tasuki.split import (
     Segment,
@@ -66,6 +69,7 @@ class Target(Protocol):
     def sandbox(self, bank: Any, registers: Mapping[str, RegisterCopy]) -> Sandbox: ...
 
 
+MeterRates = Mapping[str, Mapping[bytes, bytes]]
 TargetCompiler = Callable[[Program], Target]
 """What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
 
@@ -89,13 +93,15 @@ def compile_version(
     target_compiler: TargetCompiler,
     kept: Kept | None = None,
     written_rows: Mapping[str, int] | None = None,
-    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None,
+    meter_rates: MeterRates | None = None,
     ended_rows: tuple[Reason, ...] = (),
+    on_draft: Callable[[Draft], object] | None = None,
 ) -> Compiled | Refusal:
     """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
 
     It does without any of those that is missing, since it is damaged in the store.
     `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
+    `on_draft` is called once at most, as soon as new segments are written. It changes no result.
     """
     key_changes = msgspec.json.encode(request.key_changes) if request.key_changes else b""
     source = digest(request.program + read_settings(request.entries).encode() + key_changes)
@@ -106,24 +112,34 @@ def compile_version(
         previous = previous.as_a_hint()
     targets, heir = _Targets(job, target_compiler), _as_heir(job, kept)
 
+    loader = _Loader(request, kept, meter_rates, rows_can_wait=on_draft is not None)
+
+    def split_program(program: Program) -> Split | Refusal:
+        def send_draft(written: Split) -> None:
+            arrays = _arrays(heir, blobs, program, written, loader.first_entries, ended_rows)
+            if on_draft and isinstance(arrays, Arrays) and (draft := _draft(job, request, written, arrays)):
+                on_draft(draft)
+
+        registers, copies = registers_as_cut(heir), request.service.copies
+        drafting = send_draft if on_draft and _has_few_rows(request, kept) else None
+        return _split(job, program, source, previous, targets, registers, copies, drafting)
+
     try:
         found = split_with_what_fits(
-            partial(load_version, request, kept, meter_rates),
-            lambda p: _split(
-                job, p, source, previous, targets, registers_as_cut(heir), request.service.copies
-            ),
+            loader.load,
+            split_program,
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
             is_deployed=job.own_build is not None,
         )
+        entries = loader.all_entries()
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error)),))
     if isinstance(found, Refusal):
         return found
-    program, entries, result = found
+    program, _, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
-    shapes = [shape for segment in result.segments for shape in segment.registers]
-    arrays = inherit_arrays(heir, blobs, program, result.sharding, shapes, entries.presets, ended_rows)
+    arrays = _arrays(heir, blobs, program, result, entries, ended_rows)
     if isinstance(arrays, Refusal):
         return arrays
     entries = replace(entries, presets=arrays.presets)
@@ -137,15 +153,11 @@ def compile_version(
     fits_beside = partial(
         _fits_beside, program_for_banks(program, result.sharding), result.sharding, blobs, written_rows or {}
     )
-    segments = tuple(
-        ChainSegment(
-            _segment_id(job, segment, partial(fits_beside, segment, bank)),
-            segment.needs,
-            tuple(arrays.used[shape.name] for shape in segment.registers),
-        )
+    ids = [
+        _segment_id(job, segment, partial(fits_beside, segment, bank))
         for segment, bank in zip(result.segments, banks, strict=True)
-    )
-    chain = Chain.with_segments(request.name, request.service, result, segments)
+    ]
+    chain = _chain(request, result, ids, arrays)
     programs, stored = [segment.program for segment in result.segments], msgspec.msgpack.encode(result)
     catalog = Catalog.of(
         program, _schema(request, program, tables_left_out(result.warnings)), entries
@@ -172,14 +184,84 @@ def compile_version(
     return Compiled(build, made | ({build.unused_presets: idle_bank} if idle else {}))
 
 
+def _arrays(
+    heir: CompileJob,
+    blobs: Mapping[str, bytes],
+    program: Program,
+    result: Split,
+    entries: Entries,
+    ended_rows: Sequence[Reason],
+) -> Arrays | Refusal:
+    shapes = [shape for segment in result.segments for shape in segment.registers]
+    return inherit_arrays(heir, blobs, program, result.sharding, shapes, entries.presets, ended_rows)
+
+
+def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) -> Chain:
+    segments = tuple(
+        ChainSegment(name, segment.needs, tuple(arrays.used[shape.name] for shape in segment.registers))
+        for name, segment in zip(ids, result.segments, strict=True)
+    )
+    return Chain.with_segments(request.name, request.service, result, segments)
+
+
+def _has_few_rows(request: Request, kept: Kept | None) -> bool:
+    """A draft holds room until its rows are compiled, and other tenants' refusals wait for that."""
+    return request.chunks is None and (kept is None or len(kept.catalog) < LARGE_ROWS_BYTES)
+
+
+def _draft(job: CompileJob, request: Request, written: Split, arrays: Arrays) -> Draft | None:
+    """Suppose that each unchanged segment has room for its new bank. Return None if no segment is new."""
+    programs = tuple(_program_digest(segment.program) for segment in written.segments)
+    if any(set(build.programs).issuperset(programs) for build in job.earlier):
+        return None
+    ids = [_segment_id(job, segment, lambda _: True) for segment in written.segments]
+    build = Build(_chain(request, written, ids, arrays), "", "", programs, ("",) * len(programs))
+    return Draft(build, {name: each.program for name, each in zip(programs, written.segments, strict=True)})
+
+
+class _Loader:
+    """Loads a version for the splitter, which needs no rows but those of clone sessions.
+
+    If the `rows_can_wait`, the `first_entries` may be only the registers' presets. `all_entries` then loads
+    the rest, for the program that was loaded last.
+    """
+
+    first_entries: Entries
+    all_entries: Callable[[], Entries]
+
+    def __init__(
+        self, request: Request, kept: Kept | None, meter_rates: MeterRates | None, *, rows_can_wait: bool
+    ) -> None:
+        self._request, self._rows_can_wait = request, rows_can_wait
+        self._starting_entries = partial(_starting_entries, request, kept, meter_rates)
+
+    def load(self, without: tuple[str, ...]) -> tuple[Program, Entries]:
+        program = self._request.load_program(without=without, is_new=True)
+        self.all_entries = cache(partial(self._starting_entries, program, without))
+        if self._rows_can_wait and program.tables().keys().isdisjoint((INGRESS_SESSIONS, EGRESS_SESSIONS)):
+            self.first_entries = load_presets(self._request.entries, program)
+        else:
+            self.first_entries = self.all_entries()
+        return program, self.first_entries
+
+
 def load_version(
     request: Request,
     kept: Kept | None,
-    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None,
-    without: tuple[str, ...] = (),
+    meter_rates: MeterRates | None,
 ) -> tuple[Program, Entries]:
     """Return a new version's program, and the entries that it starts from."""
-    program = request.load_program(without=without, is_new=True)
+    program = request.load_program(is_new=True)
+    return program, _starting_entries(request, kept, meter_rates, program, ())
+
+
+def _starting_entries(
+    request: Request,
+    kept: Kept | None,
+    meter_rates: MeterRates | None,
+    program: Program,
+    without: tuple[str, ...],
+) -> Entries:
     if kept:  # The merge has read the rows of any chunks, and `kept` has those that count.
         request = request.without_chunks()
     entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
@@ -190,7 +272,7 @@ def load_version(
     if request.p4info is not None:
         schema = Schema.of(program, load_profiles(request.program))
         load_pipeline(program, schema, request.p4info, load_externs(request.program), Settings())
-    return program, entries
+    return entries
 
 
 def catalog_of(name: str, body: bytes) -> bytes:
@@ -219,6 +301,7 @@ def _split(
     targets: "_Targets",
     registers: Mapping[str, ArrayShards],
     copies: int,
+    on_draft: Callable[[Split], object] | None,
 ) -> Split | Refusal:
     if previous and job.may_keep_split and not job.improve and _is_up_to_date(job, source):
         held = {name for segment in previous.segments for name in segment.tables}
@@ -237,6 +320,7 @@ def _split(
         try_segment=targets.compile,
         sharding=sharding_for(program, job.limits, None if job.improve else previous, registers, steers=True),
         renames_array_users=True,
+        on_draft=on_draft,
     )
 
 

@@ -30,6 +30,7 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
 from tasuki.control.watches import Watches
+from tasuki.control.worker import send_interim
 from tasuki.control.workers import Workers
 from tasuki.entries import View
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
@@ -43,6 +44,7 @@ from tasuki.rollout import (
     Compiled,
     CompileJob,
     Damage,
+    Draft,
     Freshness,
     Observer,
     ReadCellsJob,
@@ -414,8 +416,6 @@ class Leader:
         self._post(reconciler.Done(number, outcome))
 
     async def _save_blobs(self, number: int, ticket: _Ticket, blobs: Mapping[str, bytes]) -> None:
-        if ticket.document:
-            blobs = {**blobs, **ticket.document.blobs, ticket.document.request.digest: ticket.document.body}
         async with self.blobs.holding(blobs):
             self._post(reconciler.BlobsSaved(number))
             await ticket.ended.wait()
@@ -447,7 +447,7 @@ class Leader:
 
     async def _compile(
         self, job: CompileJob, document: Document | None, tenant: str | None, done: Compilations | None = None
-    ) -> Compiled | Refusal:
+    ) -> Compiled | Draft | Refusal:
         if document and document.request.digest != job.document:
             document = None  # A request that makes room has other deployments split too.
         is_submitted = document is not None
@@ -459,6 +459,7 @@ class Leader:
             if document is None:
                 document = await self.read(job.name, await self.blobs.get(job.document), tenant)
                 document = replace(document, kept=await self._same_entries(job))
+        takes_a_draft = job.takes_a_draft
         while True:
             compiling = partial(
                 compile_version,
@@ -470,19 +471,29 @@ class Leader:
                 document.written_rows,
                 document.meter_rates,
                 document.ended_rows,
+                send_interim if takes_a_draft else None,
             )
-            run = partial(self.workers.run, compiling, tenant, is_long=job.improve, deployment=job.deployment)
+            draft: asyncio.Future[Draft] = asyncio.Future()
+            run = partial(
+                self.workers.run,
+                compiling,
+                tenant,
+                is_long=job.improve,
+                deployment=job.deployment,
+                on_interim=draft.set_result,
+            )
             # How long a first version may be searched depends on how many others wait just then.
             inputs = replace(job, search_s=0), earlier.keys(), document.kept, document.written_rows
-            compiled = await (done.outcome(inputs, run) if done and is_submitted else run())
-            if is_submitted and isinstance(compiled, Compiled):
+            compiled = await (done.outcome(inputs, run, draft) if done and is_submitted else run())
+            if is_submitted and not isinstance(compiled, Refusal):
                 blobs = {**compiled.blobs, **document.blobs, job.document: document.body}
                 require_room_for_version(self.term, self.state, tenant, blobs)
-            if isinstance(compiled, Refusal) or document.revise is None:
+                compiled = replace(compiled, blobs=blobs) if isinstance(compiled, Compiled) else compiled
+            if not isinstance(compiled, Compiled) or document.revise is None:
                 return compiled
             if (revised := await document.revise(document, compiled)) is None:
                 return compiled
-            document = revised
+            document, takes_a_draft = revised, False
 
     async def _same_entries(self, job: CompileJob) -> Kept:
         """Return the entries of a version that is only being split again.

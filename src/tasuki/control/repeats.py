@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from typing import Any, TypeVar
 
 Outcome = TypeVar("Outcome")
+Drafted = TypeVar("Drafted")
 
 _MOST_KEPT = 32
 
@@ -43,14 +44,18 @@ class Compilations:
     def __init__(self) -> None:
         self._begun: list[tuple[object, asyncio.Task[Any]]] = []
 
-    async def outcome(self, inputs: object, work: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:
+    async def outcome(
+        self, inputs: object, work: Callable[[], Coroutine[Any, Any, Outcome]], draft: asyncio.Future[Drafted]
+    ) -> Outcome | Drafted:
+        """Return what the work for these inputs gives, or else the `draft` if that comes first."""
         self._begun = [(known, task) for known, task in self._begun if not _has_failed(task)]
         task = next((task for known, task in self._begun if known == inputs), None)
         if task is None:
             task = asyncio.create_task(work())
             task.add_done_callback(_has_failed)  # Nobody may be left to take its error.
             self._begun.append((inputs, task))
-        outcome: Outcome = await asyncio.shield(task)
+        await asyncio.wait([task, draft], return_when=asyncio.FIRST_COMPLETED)
+        outcome: Outcome | Drafted = task.result() if task.done() else draft.result()
         return outcome
 
     def give_up(self) -> None:

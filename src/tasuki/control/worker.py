@@ -21,7 +21,7 @@ from multiprocessing.context import ForkServerContext, SpawnContext
 from multiprocessing.process import BaseProcess
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 from tasuki.errors import InputError, TasukiError, UnavailableError
 
@@ -42,6 +42,11 @@ _COLLECTIONS_FOR_A_FULL_ONE = 500
 """A full one also walks all the memos, which can take half a second."""
 
 Result = TypeVar("Result")
+OnInterim = Callable[[Any], object]
+
+
+class _Interim(NamedTuple):
+    result: object
 
 
 class WorkerLostError(UnavailableError):
@@ -61,22 +66,25 @@ class Worker:
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._process: BaseProcess | None = None
 
-    async def run(self, job: Callable[[], Result]) -> Result:
-        """Return or raise what a picklable job does. A worker whose caller is cancelled must be closed."""
+    async def run(self, job: Callable[[], Result], on_interim: OnInterim | None = None) -> Result:
+        """Return or raise what a picklable job does. A worker whose caller is cancelled must be closed.
+
+        `on_interim` is given whatever the job passes to `send_interim`.
+        """
         request = _framed(job)
         try:
             reader, writer = self._streams = self._streams or await self._start()
             watchdog = asyncio.create_task(self._kill_if_hung())
             try:
                 writer.writelines(request)
-                length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
-                reply = await reader.readexactly(length)
+                while isinstance(outcome := await _next_message(reader), _Interim):
+                    if on_interim:
+                        on_interim(outcome.result)
             finally:
                 watchdog.cancel()
         except (EOFError, OSError) as error:
             self.close()
             raise WorkerLostError("A solver process died. Nothing has changed.") from error
-        outcome = pickle.loads(reply)
         if isinstance(outcome, Exception):
             raise outcome
         return cast(Result, outcome)
@@ -153,10 +161,24 @@ def _framed(message: object) -> tuple[bytes, bytes]:
     return len(pickled).to_bytes(_LENGTH_BYTES), pickled
 
 
+async def _next_message(reader: asyncio.StreamReader) -> object:
+    length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
+    return pickle.loads(await reader.readexactly(length))
+
+
 # In the worker
+
+_to_leader: socket.socket
+
+
+def send_interim(result: object) -> None:
+    """Send the caller of the present job a result, and go on with the job."""
+    _to_leader.sendall(b"".join(_framed(_Interim(result))))
 
 
 def _serve(sock: socket.socket, set_up: Callable[[], None]) -> None:
+    global _to_leader
+    _to_leader = sock
     _confine()
     set_up()
     sock.setblocking(True)

@@ -26,7 +26,7 @@ from cachetools import FIFOCache
 
 from tasuki import priorities
 from tasuki.control.mirrors import Changes, Mirror, Sent, Update
-from tasuki.control.worker import Worker, WorkerLostError, WorkerNotStartedError
+from tasuki.control.worker import OnInterim, Worker, WorkerLostError, WorkerNotStartedError
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.memo import Memos
@@ -146,6 +146,7 @@ class Workers:
         is_long: bool = False,
         is_urgent: bool = False,
         deployment: str | None = None,
+        on_interim: OnInterim | None = None,
     ) -> Result:
         """Run a picklable job in a splitter. A tenant gets a quarter at most; None is the operator.
 
@@ -161,11 +162,11 @@ class Workers:
             self._dismiss_dead_splitters()
             self._start_up_to("prompt split", self._prompt_splitters)
             if is_long or not self._idle["prompt split"] or tenant in self._prompt_tenants:
-                return await self._run_on(self._take_for(owner, "split"), job)
+                return await self._run_on(self._take_for(owner, "split"), job, on_interim)
             tenants = {tenant} if tenant else set()
             self._prompt_tenants |= tenants
             try:
-                return await self._run_on(self._take_for(owner, "prompt split"), job)
+                return await self._run_on(self._take_for(owner, "prompt split"), job, on_interim)
             finally:
                 self._prompt_tenants -= tenants
 
@@ -258,9 +259,11 @@ class Workers:
             log.error("a fault was contained", deployment=deployment, exception=fault)
         return outcome
 
-    async def _run_on(self, member: _Member, job: Callable[[], Result]) -> Result:
+    async def _run_on(
+        self, member: _Member, job: Callable[[], Result], on_interim: OnInterim | None = None
+    ) -> Result:
         try:
-            return await member.worker.run(job)
+            return await member.worker.run(job, on_interim)
         except WorkerLostError as error:
             self._has_failed_to_start |= isinstance(error, WorkerNotStartedError)
             log.warning("worker lost", job=member.kind, why=repr(error.__cause__))

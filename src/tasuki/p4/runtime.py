@@ -66,6 +66,10 @@ class EntriesFile(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
     bmv2_json: Any = None
 
 
+class _Presets(msgspec.Struct):
+    register_entries: list[RegisterEntry] = []
+
+
 class _Bank(msgspec.Struct):
     """A file whose rows are left as text."""
 
@@ -125,6 +129,13 @@ def load_entries(
                 raise InputError(f"row_orders: {shown(name)} is not a shard with {len(orders)} rows")
             loaded[name] = replace(loaded[name], orders=orders)
         return Entries(dict(sorted(loaded.items())), read_presets(file.register_entries, program))
+
+
+def load_presets(document: Document, program: Program) -> Entries:
+    """Load only what a file gives to registers."""
+    with Place("entries"):
+        file = decode(document, _Presets, MAX_DEPLOYMENT_BYTES)
+        return Entries({}, read_presets(file.register_entries, program))
 
 
 def _replication_rows(file: EntriesFile, program: Program) -> Iterator[WrittenRow]:

@@ -36,7 +36,16 @@ from tasuki.rollout.freshness import (
     has_overdue_drops,
 )
 from tasuki.rollout.generations import admitting_racks, is_cut_off, ports_at, still_carrying
-from tasuki.rollout.jobs import CallJob, CellsRead, Compiled, CompileJob, ReadCellsJob, RoomJob, SituationJob
+from tasuki.rollout.jobs import (
+    CallJob,
+    CellsRead,
+    Compiled,
+    CompileJob,
+    Draft,
+    ReadCellsJob,
+    RoomJob,
+    SituationJob,
+)
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.making_room import PlannedMove
@@ -90,6 +99,7 @@ __all__ = [
     "Compiled",
     "Damage",
     "Deployment",
+    "Draft",
     "Event",
     "ExplicitRoutes",
     "Freshness",

@@ -14,6 +14,7 @@ from tasuki.place import (
     Placement,
 )
 from tasuki.rollout import intent, rest, tenancy
+from tasuki.rollout.drafts import Unfinished
 from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.fitting import Fitter, worth_making_room_for
 from tasuki.rollout.jobs import (
@@ -85,12 +86,17 @@ class Admission:
                 with contextlib.suppress(_MoveUnderWayError):
                     return (yield from place(build.chain, decide))
 
+        def store_from_a_draft(unfinished: Unfinished) -> Procedure[State | None]:
+            decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
+            return unfinished.store(self.placer, subject, decide)
+
         self._tenants_by_name[name] = submission.caller.tenant
         newcomers = self._now().memory.newcomers
         newcomers[edit.tenant] += edit.version == 1
         try:
             yield from self._check_ports(edit, submission)
-            outcome = yield from self.fitter.first_split_that_fits(subject, store)
+            fit_draft = None if searches.inherited else store_from_a_draft
+            outcome = yield from self.fitter.first_split_that_fits(subject, store, fit_draft)
             if isinstance(outcome, Refusal) and not outcome.is_final:
                 decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
                 outcome = (yield from self.fitter.make_room(subject, decide, tried)) or outcome

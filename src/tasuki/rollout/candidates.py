@@ -75,6 +75,7 @@ class Candidates:
         self._now = now
         self._by_deployment: dict[str, Candidate] = {}
         self._held: list[tuple[str, Candidate]] = []
+        self._awaited: dict[str, Callable[[], Procedure[None]]] = {}
         self._turns = itertools.count(1)
         self._latest = _Turn(0, Schedule())
         # Planning goes on, and takes the serial that a candidate was given. No stored one is negative.
@@ -99,6 +100,15 @@ class Candidates:
             for each in held:
                 self._held.remove(each)
                 each[1].is_accepted = False  # Whoever failed beside it tries again, beside what came of it.
+
+    @contextlib.contextmanager
+    def awaiting(self, deployment: str, procedure: Callable[[], Procedure[None]]) -> Iterator[None]:
+        """Have a deployment's candidate wait for this procedure between its rehearsal and the store."""
+        self._awaited[deployment] = procedure
+        try:
+            yield
+        finally:
+            del self._awaited[deployment]
 
     def outlook(self, deployment: str, *, has_held_room: bool = False) -> tuple[Situation, list[Candidate]]:
         """Return the situation that a deployment meets if all candidates are accepted, and those."""
@@ -175,6 +185,8 @@ class Candidates:
             if isinstance(verdict, Obstacle):
                 outcome = verdict
             elif (yield from were_all_accepted([rival for rival in rivals if rival.hides_a_rollout])):
+                if candidate.is_an_edit and name in self._awaited:
+                    yield from self._awaited[name]()
                 outcome = yield from commit(partial(store, verdict, ordered))
             return outcome
         finally:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tasuki.fabric import Refusal
 from tasuki.place import (
@@ -15,11 +15,13 @@ from tasuki.place import (
     refusal_of,
 )
 from tasuki.rollout import crowding, making_room, rest
+from tasuki.rollout.drafts import Unfinished, is_worth_a_draft
 from tasuki.rollout.growth import room_left
 from tasuki.rollout.hardware.misfits import is_outgrown
 from tasuki.rollout.jobs import (
     Compiled,
     CompileJob,
+    Draft,
     ForJob,
     Procedure,
     in_worker,
@@ -40,6 +42,7 @@ from tasuki.split import Limits
 Fitted = TypeVar("Fitted")
 
 Fit = Callable[[Compiled], Procedure[Fitted | Refusal]]
+FitDraft = Callable[[Unfinished], Procedure[Fitted | None]]
 
 
 class Fitter:
@@ -54,16 +57,28 @@ class Fitter:
     # Splitting
 
     def first_split_that_fits(
-        self, subject: Subject, fit: Callable[[Compiled], Procedure[Fitted | Refusal]]
+        self, subject: Subject, fit: Fit[Fitted], fit_draft: FitDraft[Fitted] | None = None
     ) -> Procedure[Fitted | Refusal]:
-        """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left."""
+        """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left.
+
+        Before that, `fit_draft` is given any draft of the best split. Anything but None ends the fitting.
+        """
         network, policy = self._now().network, self._now().policy
         kept: list[Attempt] = []
         attempts: list[Attempt] = []
         limits: Limits | None = first_limits(network, subject.service, self._now().switches_to_avoid())
         while limits and len(attempts) < policy.most_splits:
             is_first = not (kept or attempts)
-            compiled = yield from self._split(subject, limits, is_first=is_first)
+            job = self._split_job(subject, limits, is_first=is_first)
+            takes_a_draft = is_first and fit_draft is not None and is_worth_a_draft(self._now(), subject)
+            compiled = yield from self._ask_compiler(
+                replace(job, takes_a_draft=takes_a_draft), subject.tenant
+            )
+            if fit_draft and isinstance(compiled, Draft):
+                unfinished = Unfinished(compiled, partial(self.compile, job, subject.tenant))
+                if (fitted := (yield from fit_draft(unfinished))) is not None:
+                    return fitted
+                compiled = yield from unfinished.finished()
             if isinstance(compiled, Refusal):
                 attempts.append(Attempt(limits, compiled))
             else:
@@ -182,7 +197,7 @@ class Fitter:
             return False
         return not all(limits.holds(segment.needs) for segment in build.chain.segments)
 
-    def _split(self, subject: Subject, limits: Limits, *, is_first: bool) -> Procedure[Compiled | Refusal]:
+    def _split_job(self, subject: Subject, limits: Limits, *, is_first: bool) -> CompileJob:
         policy = self._now().policy
         # While switches shrink, the present split may be just what no longer fits.
         known = self._now().state.deployments.get(subject.deployment)
@@ -194,7 +209,7 @@ class Fitter:
         if is_first and not job.earlier:
             fair_s = policy.queue_search_s * self._splitters / (self.compiling + 1)
             job = replace(job, search_s=min(policy.first_search_s, max(policy.edit_search_s, fair_s)))
-        return (yield from self.compile(job, subject.tenant))
+        return job
 
     def compile_job(self, subject: Subject, limits: Limits, search_s: float) -> CompileJob:
         state = self._now().state
@@ -218,10 +233,13 @@ class Fitter:
         )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
+        compiled: Compiled | Refusal = yield from self._ask_compiler(job, tenant)
+        return compiled
+
+    def _ask_compiler(self, job: CompileJob, tenant: str | None) -> Procedure[Any]:
         self.compiling += 1
         try:
-            compiled: Compiled | Refusal = yield ForJob(job, tenant)
-            return compiled
+            return (yield ForJob(job, tenant))
         finally:
             self.compiling -= 1
 

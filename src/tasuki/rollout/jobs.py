@@ -64,11 +64,21 @@ class CompileJob:
     """What the other deployments leave, of all that the fabric has. One that needs more is not split."""
     split_to_carve: bytes = b""
     """The split whose segments `limits.carving` names, unless that is the latest earlier build's."""
+    takes_a_draft: bool = field(default=False, compare=False)
+    """The job may give a `Draft` instead. The same job without this flag then gives the outcome."""
 
 
 @dataclass(frozen=True, slots=True)
 class Compiled:
     """A build, and by their digests those blobs that may have to be stored before it."""
+
+    build: Build
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Draft:
+    """What a compiler expects to build. It has no banks or catalog, and its blobs are the segments."""
 
     build: Build
     blobs: Mapping[str, bytes]

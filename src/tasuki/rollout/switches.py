@@ -185,8 +185,14 @@ def _finish_loading(situation: Situation, switch: str) -> None:
             situation.transition(switch, Cause.RELEASED)  # The release that it is for may yet be stored.
     elif report.rejected and report.rejected_revision >= ordered.number:
         _end_loading(situation, switch)
-        mark_blocked(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
         situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))
+        was_for_a_draft = ordered.segments and switch not in releases_by_host(situation.state.releases)
+        if was_for_a_draft and situation.admin_state(switch) is AdminState.DRAINING:
+            _start_loading(
+                situation, switch, Cause.EMPTY_FOR_LOADING
+            )  # A draft is untried, and may be at fault.
+        else:
+            mark_blocked(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
 
 
 def _grant_while_away(situation: Situation, switch: str) -> None:

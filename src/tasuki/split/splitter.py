@@ -101,6 +101,7 @@ def split(
     try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
     sharding: Sharding | None = None,
     renames_array_users: bool = False,
+    on_draft: Callable[[Split], object] | None = None,
 ) -> Split | Refusal:
     """A chain of segments that does what the program does, or why none was found.
 
@@ -110,16 +111,27 @@ def split(
     A table that is to be steered has its shards in a row if no split is found for that.
     A split that will be edited `renames_array_users`, so that p4c's line numbers change no segment. A plan
     does not, so that its reader finds each use of an array under the source's name.
+    `on_draft` is given the first split that is written, before its segments are tried. It changes no result.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
     limits = replace(limits, carried_budget_bytes=limits.carried_budget_bytes - envelope_bytes)
-    judge = _Judge(limits, previous, try_segment)
     if sharding is None:
         sharding = sharding_for(program, limits, None if improve else previous)
     if sharding and (refusal := refuse_by_size(program, sharding, limits)):
         return refusal
     names = names_of_array_users(program) if renames_array_users and not sharding.arrays else {}
+    growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
+    completed = partial(
+        replace,
+        envelope_bytes=envelope_bytes,
+        growth_bytes=growth_bytes,
+        parses_clones_again=p4.parses_clones_again(program),
+        packed_into=limits.models_fingerprint,
+    )
+    judge = _Judge(limits, previous, try_segment)
+    if on_draft and not sharding:
+        judge.on_draft = lambda written: on_draft(completed(written))
     while True:
         sharded, steered = sharded_program(program, sharding), sharding.steered
         found = _split(
@@ -139,11 +151,7 @@ def split(
         sharding = sharding.in_a_row(unfit or steered)
     if isinstance(found, Refusal):
         return of_the_source(found, sharding) if sharding else found
-    growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
-    found = replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes, sharding=sharding)
-    return replace(
-        found, parses_clones_again=p4.parses_clones_again(program), packed_into=limits.models_fingerprint
-    )
+    return replace(completed(found), sharding=sharding)
 
 
 def sharding_for(
@@ -176,6 +184,7 @@ class _Judge:
         self, limits: Limits, previous: Split | None, try_segment: Callable[[Segment, p4.Program], object]
     ) -> None:
         self.limits, self._try_segment = limits, try_segment
+        self.on_draft: Callable[[Split], object] | None = None
         self._passed = {segment.program for segment in previous.segments} if previous else set()
         self._packed = (
             self._passed if previous and previous.packed_into == limits.models_fingerprint else set()
@@ -186,7 +195,10 @@ class _Judge:
             return proposal
         if proposal.carried_bytes > self.limits.carried_budget_bytes:
             return Refusal((over_budget(proposal.explain(), self.limits),))
-        return self.packed_and_loaded(proposal.write(), replays_the_parser=proposal.replays_the_parser)
+        written, on_draft, self.on_draft = proposal.write(), self.on_draft, None
+        if on_draft:
+            on_draft(written)
+        return self.packed_and_loaded(written, replays_the_parser=proposal.replays_the_parser)
 
     def packed_and_loaded(self, written: Split, *, replays_the_parser: bool) -> Split | Refusal:
         for number, segment in enumerate(written.segments):

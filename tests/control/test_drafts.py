@@ -1,0 +1,61 @@
+"""A compiler's draft comes before its rows and trial loads, foretells its build, and does not change it."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.emulator.engine import Segment
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.workload import RMT, clos
+from tests.control.test_memos import compiled, documents
+from tests.support.cluster import body, entries, running_rig
+
+
+@pytest.mark.parametrize("family", ["modular", "tangled"])
+def test_every_edit_with_a_new_segment_has_a_true_draft_and_the_same_build_as_without(family):
+    first, *edits = documents(family, 8)
+    last, count = compiled(first, None), 0
+    for document in edits:
+        drafts = []
+        built = compiled(document, last, on_draft=drafts.append)
+        is_equal = built == compiled(document, last)
+        assert is_equal
+        assert len(drafts) == (not set(last.build.programs).issuperset(built.build.programs))
+        for draft in drafts:
+            assert draft.build.chain == built.build.chain
+            assert draft.blobs == {name: built.blobs[name] for name in built.build.programs}
+        last, count = built, count + len(drafts)
+    assert count
+
+
+def test_a_drafted_segment_that_fails_its_trial_gives_way_to_the_plain_split():
+    (document,), drafts = documents("modular", 1), []
+
+    def target(program):
+        assert drafts
+        if "tasuki_values" in program.headers:
+            raise UnsupportedError("It is too clever.")
+        return Segment(program)
+
+    built = compiled(document, None, target, drafts.append)
+    [draft] = drafts
+    assert set(draft.build.programs).isdisjoint(built.build.programs)
+
+
+def test_a_wrong_row_is_reported_after_the_draft_as_it_is_without():
+    (document,), drafts = documents("modular", 1), []
+    document["entries"]["table_entries"][0]["table"] = "absent"
+    assert compiled(document, None, on_draft=drafts.append) == compiled(document, None)
+    assert "there is no table 'absent'" in compiled(document, None)
+    assert drafts
+
+
+def test_a_cluster_refuses_a_wrong_row_in_an_edit_of_tables_and_then_takes_the_mended_edit(tmp_path):
+    fabric = clos(pods=1, racks=6, planes=2, spines=3, model=replace(RMT, stages=5, reprogram_ms=20))
+    rows = [entries(7)["table_entries"][1] | {"match": {"key": key}} for key in range(10_000)]
+    with running_rig(tmp_path, fabric=fabric) as rig:
+        rig.deploy("a", 100)
+        with pytest.raises(InputError, match="an earlier entry has the same match"):
+            rig.client.apply("a", body(100, size=20_000, entries={"table_entries": [*rows, rows[0]]}))
+        assert [each.number for each in rig.client.versions("a")] == [1]
+        assert rig.deploy("a", 100, size=20_000, entries={"table_entries": rows}).live_version == 2
