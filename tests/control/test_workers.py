@@ -99,7 +99,7 @@ class InPlace(Workers):
     def __init__(self) -> None:
         super().__init__(detours(30)[0].fabric, preload=[], splitters=2)
 
-    async def _run_on(self, _member, job):
+    async def _run_on(self, _member, job, _on_interim=None):
         return await asyncio.Event().wait() if job is endless else job()
 
     def _start_up_to(self, _kind, _count) -> None:

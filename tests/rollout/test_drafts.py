@@ -32,7 +32,9 @@ class DraftedEdit:
     def end(self, outcome: object) -> object:
         self._outcome = outcome
         self._slow.finish()
-        return self._cluster.answer(self.ticket)
+        answer = self._cluster.answer(self.ticket)
+        del self._cluster.compile
+        return answer
 
 
 def test_the_outage_begins_with_the_draft_and_the_acknowledgement_waits_for_the_build():
