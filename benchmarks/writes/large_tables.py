@@ -109,7 +109,7 @@ class Tenant:
             self.tables[table]["max_size"] += 8
             with timed(what):
                 self.apply()
-            latest = max(self.client.versions(self.name), key=lambda each: each.version)
+            latest = self.client.versions(self.name)[-1]
             print(f"    of which in the cluster: {sum(latest.phases_s.values()):.2f} s")
             self.check(random.choice(keys))
         for what in ("trace", "trace again"):

@@ -12,7 +12,7 @@ from tasuki.client.chunks import with_chunks_named
 from tasuki.control.file_rows import list_chunks, load_chunked_entries
 from tasuki.emulator.engine import Segment
 from tasuki.entries import Catalog, Contents, Kind, Schema, Space, banks, items
-from tasuki.entries.large_files import as_sent, chunks_in, take_chunks_out, to_store
+from tasuki.entries.large_files import Stored, as_sent, chunks_in, take_chunks_out, to_store, with_texts
 from tasuki.entries.merging import Edit, Mode, merge
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows
 from tasuki.errors import InputError
@@ -31,8 +31,9 @@ def body_of(given: list, **options) -> bytes:
 
 
 def loaded(given: list, program: p4.Program = PROGRAM) -> p4.Entries:
-    stored = msgspec.json.decode(to_store(body_of(given), plain_request), type=dict[str, msgspec.Raw])
-    return load_chunked_entries(*take_chunks_out(stored["entries"]), program)
+    document, texts = to_store(body_of(given), plain_request)
+    outline, listed = take_chunks_out(msgspec.json.decode(document, type=dict[str, msgspec.Raw])["entries"])
+    return load_chunked_entries(outline, with_texts(listed.chunks, texts), program)
 
 
 @cache
@@ -48,28 +49,28 @@ def mixed_entries() -> tuple[p4.Entries, p4.Entries]:
 @pytest.mark.parametrize("indent", [None, 1])
 def test_a_stored_document_is_given_back_as_it_was_sent(indent):
     stored = to_store(body := body_of(MANY, indent=indent), plain_request)
-    assert len(stored) < len(body) / 5
+    assert len(stored.texts) < len(body) / 5 and len(stored.document) < len(body) / 500
     assert b"".join(as_sent(stored)) == body
 
 
 def test_an_edit_sends_only_the_chunk_that_has_changed():
     many = MANY * 4
     earlier, body = to_store(body_of(many), plain_request), body_of([*many[:9], row(1, 1), *many[9:]])
-    shorter = with_chunks_named(body, list_chunks(earlier).chunks)
+    shorter = with_chunks_named(body, list_chunks(earlier.document).chunks)
     stored = to_store(shorter, plain_request, earlier)
     assert len(shorter) < len(body) / 4
     assert b"".join(as_sent(stored)) == body
-    assert chunks_in(stored)[1:] == chunks_in(earlier)[1:]
+    assert chunks_in(stored.document)[1:] == chunks_in(earlier.document)[1:]
     with pytest.raises(InputError, match="no chunk of the version"):
-        to_store(shorter, plain_request, b"{}")
+        to_store(shorter, plain_request, Stored(b"{}"))
 
 
 def test_names_of_chunks_cannot_add_up_to_more_than_a_deployment_may_have():
     earlier = to_store(body_of(MANY), plain_request)
     with pytest.raises(InputError, match="a deployment may have"):
-        to_store(body_of([chunks_in(earlier)[0].name] * 5000), plain_request, earlier)
+        to_store(body_of([chunks_in(earlier.document)[0].name] * 5000), plain_request, earlier)
     with pytest.raises(InputError, match="Expected `array`"):
-        to_store(earlier, plain_request)
+        to_store(earlier.document, plain_request)
 
 
 def test_more_than_ten_million_rows_are_refused_before_any_is_read():

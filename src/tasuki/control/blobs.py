@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 
 from cachetools import LRUCache
 
+from tasuki.entries.large_files import Stored, texts_named_in
 from tasuki.rollout import AdminState, Release, State, tenancy, version_key
 from tasuki.rollout.indexed import differences
 from tasuki.store import Term
@@ -28,6 +29,11 @@ class Blobs:
                 content = await self._term.get_blob(digest)
         self._remember(digest, content)
         return content
+
+    async def get_with_texts(self, digest: str) -> Stored:
+        """Get a version's document, and the texts of its rows if they are in chunks."""
+        document = await self.get(digest)
+        return Stored(document, await self.get(name) if (name := texts_named_in(document)) else b"")
 
     @contextlib.contextmanager
     def reading(self, state: State) -> Iterator[None]:
@@ -81,7 +87,11 @@ class Blobs:
 
     def _forget_all_but_releases(self, state: State) -> None:
         """The requests of past versions are the bulk of the rest, and are seldom read again."""
-        for digest in self._cache.keys() - _named_by_releases(state):
+        latest = (
+            state.versions.get(version_key(each.id, each.version)) for each in state.deployments.values()
+        )
+        wanted = _named_by_releases(state).union(*(version.row_texts for version in latest if version))
+        for digest in self._cache.keys() - wanted:
             del self._cache[digest]
 
     def _remember(self, digest: str, content: bytes) -> None:

@@ -275,9 +275,9 @@ def _starting_entries(
     return entries
 
 
-def catalog_of(name: str, body: bytes) -> bytes:
+def catalog_of(name: str, body: bytes, row_texts: bytes = b"") -> bytes:
     """Encode the schema and the entries that a deployment's document gives."""
-    request = read_request(name, body)
+    request = read_request(name, body).with_row_texts(row_texts)
     program = request.load_program()
     return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
 

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from tasuki import api, p4
 from tasuki.digests import digest
 from tasuki.entries import Verb, items
-from tasuki.entries.large_files import TextChunk, as_sent, chunks_in
+from tasuki.entries.large_files import TextChunk, chunks_in, with_in_place_of_chunks
 from tasuki.entries.packed import Chunk, as_rows
 from tasuki.entries.runs import JsonReader, Run
 from tasuki.errors import InputError
@@ -54,7 +54,7 @@ class _Read:
 
 
 def load_chunked_entries(outline: bytes, chunks: Sequence[TextChunk], program: p4.Program) -> p4.Entries:
-    """Do what `p4.load_entries` would with the whole file. The arguments come from `take_chunks_out`."""
+    """Do what `p4.load_entries` would with the whole file. `outline` comes from `take_chunks_out`."""
     tables = _tables_to_pack({alias for chunk in chunks for alias in chunk.tables}, program)
     packed: dict[str, list[_Packed]] = defaultdict(list)
     others, first = list[tuple[int, p4.WrittenRow]](), 0
@@ -85,7 +85,7 @@ def load_chunked_entries(outline: bytes, chunks: Sequence[TextChunk], program: p
 
 def list_chunks(stored: bytes) -> api.RowChunks:
     chunks = [api.RowChunk(name=c.name, size_bytes=c.size_bytes, head=c.head) for c in chunks_in(stored)]
-    by_name = b"".join(as_sent(stored, lambda chunk: b'"%b"' % chunk.name.encode()))
+    by_name = b"".join(with_in_place_of_chunks(stored, (b'"%b"' % each.name.encode() for each in chunks)))
     return api.RowChunks(chunks=tuple(chunks), digest=digest(by_name))
 
 

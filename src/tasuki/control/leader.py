@@ -33,6 +33,7 @@ from tasuki.control.watches import Watches
 from tasuki.control.worker import send_interim
 from tasuki.control.workers import Workers
 from tasuki.entries import View
+from tasuki.entries.large_files import Stored
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
@@ -284,14 +285,18 @@ class Leader:
 
     async def read(self, name: str, body: bytes, tenant: str | None) -> Document:
         """Parse a deployment's document in a worker, where it can harm only its sender's share."""
-        return Document(body, await self.workers.run(partial(read_request, name, body), tenant))
+        return await self._document(body, await self.workers.run(partial(read_request, name, body), tenant))
 
     async def read_sent(
-        self, name: str, sent: bytes | Path, tenant: str | None, earlier: bytes | None = None
+        self, name: str, sent: bytes | Path, tenant: str | None, earlier: Stored | None = None
     ) -> Document:
         """Parse a document that a user has just sent. It may have more forms than a stored one."""
         request, plain = await self.workers.run(partial(read_sent_request, name, sent, earlier), tenant)
-        return Document(plain or cast(bytes, sent), request)
+        return await self._document(plain or cast(bytes, sent), request)
+
+    async def _document(self, body: bytes, request: Request) -> Document:
+        texts = {name: held or await self.blobs.get(name) for name, held in request.row_texts.items()}
+        return Document(body, replace(request, row_texts=texts), blobs=texts)
 
     # The loop
 

@@ -122,7 +122,8 @@ def _possible_losses(state: State) -> Iterator[Loss]:
     for kept in state.versions.values():
         deployment = state.deployments[kept.deployment]
         message = f"The request for version {kept.number} of {deployment.name} is damaged."
-        yield Loss(kept.document, message, vital=kept.number in (deployment.version, deployment.live_version))
+        for digest in (kept.document, *kept.row_texts):
+            yield Loss(digest, message, vital=kept.number in (deployment.version, deployment.live_version))
         for digest in {kept.submitted, kept.file} - {kept.document}:
             yield Loss(digest, message, vital=False)
         if kept.set_aside:

@@ -17,7 +17,7 @@ from tasuki import p4
 from tasuki.addresses import host_and_port
 from tasuki.control.file_rows import load_chunked_entries
 from tasuki.digests import digest
-from tasuki.entries.large_files import TextChunk, take_chunks_out, to_store
+from tasuki.entries.large_files import Stored, TextChunk, take_chunks_out, to_store, with_texts
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
@@ -58,17 +58,23 @@ class Request:
     tests: bytes | None = None
     chunks: tuple[TextChunk, ...] | None = None
     """The rows of a large file, which `entries` then lacks."""
+    row_texts: Mapping[str, bytes] = field(default_factory=dict)
+    """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
 
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
         return with_key_changes(program, self.key_changes)
 
+    def with_row_texts(self, texts: bytes) -> "Request":
+        return replace(self, row_texts=dict.fromkeys(self.row_texts, texts))
+
     def without_chunks(self) -> "Request":
-        return replace(self, chunks=()) if self.chunks else self
+        return replace(self, chunks=(), row_texts={}) if self.chunks else self
 
     def load_entries(self, program: p4.Program) -> p4.Entries:
         if self.chunks is not None:
-            return load_chunked_entries(self.entries, self.chunks, program)
+            chunks = with_texts(self.chunks, b"".join(self.row_texts.values()))
+            return load_chunked_entries(self.entries, chunks, program)
         return p4.load_entries(self.entries, program)
 
 
@@ -81,7 +87,7 @@ def read_request(name: str, body: bytes) -> Request:
     try:
         keys = _decode_keys(body)
         program = bytes(keys.pop("program", b""))
-        entries, chunks = take_chunks_out(keys.pop("entries", b"null"))
+        entries, rows = take_chunks_out(keys.pop("entries", b"null"))
         p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
         changes = bytes(keys.pop("key_changes", b"{}"))
         tests = bytes(keys.pop("tests", b"null"))
@@ -124,19 +130,24 @@ def read_request(name: str, body: bytes) -> Request:
         added_params,
         key_changes,
         None if tests == b"null" else tests,
-        chunks or None,
+        tuple(rows.chunks) if rows else None,
+        {rows.texts: b""} if rows else {},
     )
 
 
 def read_sent_request(
-    name: str, sent: bytes | Path, earlier: bytes | None = None
+    name: str, sent: bytes | Path, earlier: Stored | None = None
 ) -> tuple[Request, bytes | None]:
     """Read a document that a user has just sent. Also return the body to store, unless that is the same.
 
     A long one comes in a file. Its rows may name the chunks of an `earlier` stored document.
     """
-    plain = to_store(as_utf8(sent.read_bytes()) if isinstance(sent, Path) else sent, plain_request, earlier)
-    return read_request(name, plain), None if plain is sent else plain
+    body = as_utf8(sent.read_bytes()) if isinstance(sent, Path) else sent
+    plain, texts = to_store(body, plain_request, earlier)
+    request = read_request(name, plain)
+    if texts and not (earlier and texts is earlier.texts):
+        request = request.with_row_texts(texts)
+    return request, None if plain is sent else plain
 
 
 def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tuple[str | None, int | None]:

@@ -136,9 +136,8 @@ class _Edit:
             blob = encode(merged.set_aside) if merged.set_aside.writes and not self.dry else b""
             change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
             revise = partial(self._revised, merged.catalog.schema)
-            document = replace(
-                document, kept=kept, blobs={change.set_aside: blob} if blob else {}, revise=revise
-            )
+            blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
+            document = replace(document, kept=kept, blobs=blobs, revise=revise)
             if kept:
                 document = replace(document, merged_rows=View(merged.catalog.schema, merged.result))
             discarded += merged.discarded
@@ -250,19 +249,22 @@ class _Edit:
         blobs, latest = self.leader.blobs, self._version(self.known.version)
         has_its_own = file == self._own_file
         others = list({latest.file, *([] if has_its_own else [file])})
-        given, *found = await asyncio.gather(self._given_by(document.body), *map(self._earlier_file, others))
+        given, *found = await asyncio.gather(
+            self._given_by(document.body, *document.request.row_texts.values()),
+            *map(self._earlier_file, others),
+        )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
         return Edit(self._mode, given, given if has_its_own else files[file], files[latest.file], set_aside)
 
-    async def _given_by(self, body: bytes) -> Catalog:
-        reading = partial(catalog_of, self.known.name, body)
+    async def _given_by(self, body: bytes, row_texts: bytes = b"") -> Catalog:
+        reading = partial(catalog_of, self.known.name, body, row_texts)
         return Catalog.decode(await self.leader.workers.run(reading, self._tenant, deployment=self.known.id))
 
     async def _earlier_file(self, document: str) -> Catalog:
         """The latest version's base stands for a file that is damaged, or can no longer be read."""
         try:
-            return await self._given_by(await self.leader.blobs.get(document))
+            return await self._given_by(*await self.leader.blobs.get_with_texts(document))
         except (NotFoundError, InputError, UnsupportedError):
             return await self.leader.entries.base(self.known)
 
@@ -292,6 +294,10 @@ class _Edit:
         return replace(document, kept=replace(document.kept, clones=clones)) if clones & left_out else None
 
     async def _ask(self, document: Document, change: EntriesChange) -> Any:
+        row_texts = {*self.submission.entries.row_texts, *document.request.row_texts}
+        if change.file != self.submission.document:
+            row_texts.update(self._version(self.submission.restores or self.known.version).row_texts)
+        change = replace(change, row_texts=tuple(sorted(row_texts)))
         submission = replace(self.submission, document=document.request.digest, entries=change)
         if submission.document != self.submission.document:
             submission = replace(submission, as_submitted=self.submission.document)

@@ -2,17 +2,21 @@
 
 Rows choose by their text where a chunk ends, so a change to one row changes one chunk. A later version may be
 sent with a chunk's name in place of its rows. No byte is lost, and `as_sent` gives the document back.
+
+The stored document only lists the chunks. Their texts are in a blob of their own, so the document stays
+small, and versions with the same rows share that blob.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import cache
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy
 import zstandard
+from msgspec.structs import replace
 
 from tasuki import p4
-from tasuki.digests import chunk_name
+from tasuki.digests import chunk_name, digest
 from tasuki.entries import _reading
 from tasuki.entries.runs import tables_named_in
 from tasuki.errors import InputError
@@ -26,7 +30,10 @@ _decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class TextChunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """So many rows, whose text begins with `head`. `tables` has most of the names that they give tables."""
+    """So many rows, whose text begins with `head`. `tables` has most of the names that they give tables.
+
+    One that is read from a stored document lacks its text until `with_texts`.
+    """
 
     name: str
     count: int
@@ -34,7 +41,7 @@ class TextChunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     head: str
     tables: tuple[str, ...]
     rated_tables: tuple[str, ...]
-    compressed: bytes
+    compressed: bytes = b""
 
     @classmethod
     def of(cls, text: bytes, count: int) -> "TextChunk":
@@ -53,16 +60,15 @@ class TextChunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class ChunkedRows(msgspec.Struct, frozen=True):
-    """What stands for `table_entries`. `gaps` are the texts before each chunk, and that after the last."""
+    """What stands for `table_entries`. `gaps` are the texts before each chunk, and that after the last.
+
+    `texts` is the digest of the blob that has the chunks' texts.
+    """
 
     rated_tables: list[str]
     gaps: list[str]
     chunks: list[TextChunk]
-
-    def pieces(self, show: Callable[[TextChunk], bytes]) -> Iterator[bytes]:
-        for gap, chunk in zip(self.gaps, self.chunks, strict=False):
-            yield gap.encode() + show(chunk)
-        yield self.gaps[-1].encode()
+    texts: str = ""
 
 
 class _Entries(msgspec.Struct):
@@ -73,7 +79,14 @@ class _Deployment(msgspec.Struct):
     entries: _Entries = msgspec.field(default_factory=_Entries)
 
 
-def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: bytes | None = None) -> bytes:
+class Stored(NamedTuple):
+    """A stored document, and the blob with the texts of its chunks if it has any."""
+
+    document: bytes
+    texts: bytes = b""
+
+
+def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: Stored | None = None) -> Stored:
     """Return a deployment's document with its rows in chunks, if it has many. `make_plain` gets all the rest.
 
     The rows may name the chunks of an `earlier` stored document. They are checked only once they are loaded.
@@ -82,29 +95,52 @@ def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: bytes |
     if bytes(rows[:1]) == b"{":
         raise InputError("entries: Expected `array`, got `object` - at `$.table_entries`")
     if bytes(rows[:1]) != b"[" or (len(rows) < LARGE_ROWS_BYTES and earlier is None):
-        return make_plain(body)
+        return Stored(make_plain(body))
     cuts = _reading.cut_json(rows, _LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES)
     p4.require_within_limits(rows=sum(count for _, _, count in cuts))
-    chunked = _chunked(rows, cuts, cache(lambda: {each.name: each for each in chunks_in(earlier or b"{}")}))
+    known = with_texts(chunks_in(earlier.document), earlier.texts) if earlier and earlier.texts else []
+    chunked = _chunked(rows, cuts, {each.name: each for each in known})
     size_bytes = len(before) + sum(chunk.size_bytes for chunk in chunked.chunks) + len(after)
     p4.require_within_limits(size_bytes=size_bytes, rows=sum(chunk.count for chunk in chunked.chunks))
     before, _, after = _around_rows(make_plain(b"".join((before, b"[]", after))))
-    return b"".join((before, msgspec.json.encode(chunked) if cuts else rows, after))
-
-
-def as_sent(stored: bytes, show: Callable[[TextChunk], bytes] = TextChunk.text) -> Iterator[bytes]:
-    """Yield the pieces of a stored document as it was before `to_store`."""
-    before, rows, after = _around_rows(stored)
-    if bytes(rows[:1]) == b"{":
-        yield bytes(before)
-        yield from msgspec.json.decode(rows, type=ChunkedRows).pieces(show)
-        yield bytes(after)
+    if not cuts:
+        return Stored(b"".join((before, rows, after)))
+    if earlier and chunked.chunks == known:
+        texts, name = earlier.texts, texts_named_in(earlier.document)
     else:
-        yield stored
+        texts = msgspec.msgpack.encode([chunk.compressed for chunk in chunked.chunks])
+        name = digest(texts)
+    listed = replace(chunked, chunks=[replace(each, compressed=b"") for each in chunked.chunks], texts=name)
+    return Stored(b"".join((before, msgspec.json.encode(listed), after)), texts)
 
 
-def may_have_chunks(stored: bytes) -> bool:
-    return b'{"rated_tables":' in stored
+def with_texts(chunks: Sequence[TextChunk], texts: bytes) -> list[TextChunk]:
+    compressed = msgspec.msgpack.decode(texts, type=list[bytes]) if chunks else []
+    return [replace(chunk, compressed=each) for chunk, each in zip(chunks, compressed, strict=True)]
+
+
+def as_sent(stored: Stored) -> Iterator[bytes]:
+    """Yield the pieces of a stored document as it was before `to_store`."""
+    texts = map(TextChunk.text, with_texts(chunks_in(stored.document), stored.texts))
+    return with_in_place_of_chunks(stored.document, texts)
+
+
+def with_in_place_of_chunks(document: bytes, substitutes: Iterable[bytes]) -> Iterator[bytes]:
+    """Yield the pieces of a stored document, with one substitute for each chunk."""
+    before, rows, after = _around_rows(document)
+    if bytes(rows[:1]) != b"{":
+        yield document
+        return
+    *gaps, last_gap = msgspec.json.decode(rows, type=ChunkedRows).gaps
+    yield bytes(before)
+    yield from (gap.encode() + each for gap, each in zip(gaps, substitutes, strict=True))
+    yield last_gap.encode() + after
+
+
+def texts_named_in(document: bytes) -> str:
+    """Return the digest of a stored document's texts, or "" if it has no chunks."""
+    rows = _around_rows(document)[1] if b'{"rated_tables":' in document else memoryview(b"")
+    return msgspec.json.decode(rows, type=ChunkedRows).texts if bytes(rows[:1]) == b"{" else ""
 
 
 def chunks_in(stored: bytes) -> list[TextChunk]:
@@ -112,14 +148,14 @@ def chunks_in(stored: bytes) -> list[TextChunk]:
     return msgspec.json.decode(rows, type=ChunkedRows).chunks if bytes(rows[:1]) == b"{" else []
 
 
-def take_chunks_out(entries: msgspec.Raw | bytes) -> tuple[bytes, tuple[TextChunk, ...]]:
+def take_chunks_out(entries: msgspec.Raw | bytes) -> tuple[bytes, ChunkedRows | None]:
     """Return stored `entries` with only so much of any chunks as `p4.read_settings` needs, and the chunks."""
     keys = _decode_keys(entries) if bytes(memoryview(entries)[:1]) == b"{" else {}
     if bytes(memoryview(keys.get("table_entries", b""))[:1]) != b"{":
-        return bytes(entries), ()
+        return bytes(entries), None
     rows = msgspec.json.decode(keys["table_entries"], type=ChunkedRows)
     outline = {**keys, "table_entries": {"rated_tables": rows.rated_tables}}
-    return msgspec.json.encode(outline), tuple(rows.chunks)
+    return msgspec.json.encode(outline), rows
 
 
 def _around_rows(body: bytes) -> tuple[memoryview, memoryview, memoryview]:
@@ -139,17 +175,17 @@ def _address_of(view: memoryview) -> int:
 
 
 def _chunked(
-    rows: memoryview, cuts: Iterable[tuple[int, int, int]], known: Callable[[], Mapping[str, TextChunk]]
+    rows: memoryview, cuts: Iterable[tuple[int, int, int]], known: Mapping[str, TextChunk]
 ) -> ChunkedRows:
     gaps, chunks, done = [], list[TextChunk](), 0
     for start, end, count in cuts:
         gap, text, done = bytes(rows[done:start]), bytes(rows[start:end]), end
         if text.startswith(b'"'):
-            if (name := text[1:-1].decode(errors="replace")) not in known():
+            if (name := text[1:-1].decode(errors="replace")) not in known:
                 raise InputError(
                     f"entries: {shown(name)} is no row, and no chunk of the version in `rows_of`."
                 )
-            chunks.append(known()[name])
+            chunks.append(known[name])
         elif chunks and len(text) < _LEAST_CHUNK_BYTES and chunks[-1].size_bytes < 2 * _USUAL_CHUNK_BYTES:
             # Otherwise a file that grows by a row at a time would get a chunk for each.
             chunks[-1] = TextChunk.of(chunks[-1].text() + gap + text, chunks[-1].count + count)

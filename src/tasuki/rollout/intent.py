@@ -247,6 +247,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         message=edit.message,
         file=edit.entries.file or edit.as_submitted or edit.document,
         set_aside=edit.entries.set_aside,
+        row_texts=edit.entries.row_texts,
         discarded_rows=edit.entries.discarded_rows,
         as_submitted=edit.as_submitted,
         counter_epoch=build.counter_epoch,

@@ -70,6 +70,8 @@ class Version:
     lacks_its_entries: bool = False
     as_submitted: str = ""
     counter_epoch: int = 0
+    row_texts: tuple[str, ...] = ()
+    """The blobs that its documents name: see `entries/large_files.py`."""
 
     @property
     def submitted(self) -> str:
@@ -77,7 +79,7 @@ class Version:
 
     @property
     def blobs(self) -> set[str]:
-        return {self.document, self.submitted, self.file, self.set_aside} - {""}
+        return {self.document, self.submitted, self.file, self.set_aside, *self.row_texts} - {""}
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,6 +90,7 @@ class EntriesChange:
     set_aside: str = ""
     discarded_rows: int = 0
     restored_rows: int = 0
+    row_texts: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

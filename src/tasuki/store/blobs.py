@@ -62,6 +62,8 @@ class Blobs:
             {name: contents[name] for name in self._whole.intersection(names)}
         )
         compressed = await _compress_all({name: contents[name] for name in contents.keys() - self._whole})
+        for name in [name for name, packed in compressed.items() if len(packed) >= _SMALL_BYTES]:
+            await self._put_out_of_turn(name, compressed[name])
         async with self._turn:
             self._fence.check()
             await self._delete(await self._unreadable(suspects))  # Another put may have healed them by now.
@@ -76,6 +78,16 @@ class Blobs:
             self._sizes.update((name, len(compressed[name])) for name in missing)
             self._put_since_sweep.update(names)
         return names
+
+    async def _put_out_of_turn(self, name: str, packed: bytes) -> None:
+        """A large blob takes many writes, and other tenants' puts go in between."""
+        async with self._collecting:
+            if name not in self._whole:
+                for write in records.writes_for({PREFIX + name: packed}):
+                    await self._fence.write(write)
+                self._whole.add(name)
+                self._sizes[name] = len(packed)
+            self._put_since_sweep.add(name)
 
     async def get(self, name: str) -> bytes:
         """A damaged blob is as good as missing. One that has changed its base meanwhile is read again."""

@@ -10,7 +10,7 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.file_rows import list_chunks
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
-from tasuki.entries.large_files import as_sent, may_have_chunks
+from tasuki.entries.large_files import as_sent
 from tasuki.rollout import Deployment, Situation, intent, tenancy
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
@@ -86,9 +86,9 @@ async def get_version(
     """A version's document, exactly as it was submitted."""
     version = context.find_version(name, number)
     document = version.file if file else version.document if with_kept_settings else version.submitted
-    stored = await context.leader.blobs.get(document)
-    if not may_have_chunks(stored):
-        return Response(stored, media_type="application/json")
+    stored = await context.leader.blobs.get_with_texts(document)
+    if not stored.texts:
+        return Response(stored.document, media_type="application/json")
     return StreamingResponse(as_sent(stored), media_type="application/json")
 
 

@@ -30,6 +30,7 @@ from tasuki.control.submitting import Submitted, dry_run, own_deployment, submit
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
+from tasuki.rollout.state import EntriesChange
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
 plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=SubmissionRoute)
@@ -270,7 +271,7 @@ async def _read(
     version: an undo or a controller's write is never held up by a test that later writes have outdated.
     """
     leader = context.leader
-    earlier = await leader.blobs.get(context.find_version(name, rows_of).file) if rows_of else None
+    earlier = await leader.blobs.get_with_texts(context.find_version(name, rows_of).file) if rows_of else None
     name, caller = context.full_name(name), context.caller
     policy = context.situation.policy
     try:
@@ -293,7 +294,7 @@ async def _read(
         )
     fresh_id = f"{name}@{secrets.token_hex(4)}"
     wanted = Submission(name, service, document.request.digest, caller, fresh_id, arrived_s=context.arrived_s)
-    return wanted, document
+    return replace(wanted, entries=EntriesChange(row_texts=tuple(document.request.row_texts))), document
 
 
 def _own_key(context: RequestContext, key: str | None) -> str | None:
