@@ -1,5 +1,6 @@
 """Garbage collection must cost neither data nor a term, though the store is damaged or slow."""
 
+import asyncio
 from itertools import pairwise
 
 import pytest
@@ -11,6 +12,7 @@ from tasuki.store.backends import etcd
 from tasuki.store.backends.etcd_rpc import EtcdConnection
 from tasuki.store.backends.interface import KeyRange, Write
 from tests.store.test_term import SILENT, blob_bytes, leading, noise, revisions
+from tests.support.waiting import PATIENCE_S
 
 DAMAGE = {
     "changed": lambda record: Write({f"{record}/1": b"rot"}),
@@ -96,3 +98,25 @@ async def test_a_blob_of_many_pages_is_read_though_each_page_outlasts_the_histor
         else:
             backup = await read_store(elsewhere)
             assert blob in map(records.decompress, backup.blobs)
+
+
+async def test_a_small_put_and_a_sweep_during_a_large_put_lose_nothing_and_the_put_does_not_wait(store):
+    large, has_begun, may_go_on = noise(3 << 20), asyncio.Event(), asyncio.Event()
+    async with leading(store) as term:
+
+        async def pause_after_the_first(pieces: Write, write=term._fence.write) -> None:
+            await write(pieces)
+            if pieces.puts and not has_begun.is_set():
+                has_begun.set()
+                await may_go_on.wait()
+
+        term._fence.write = pause_after_the_first
+        putting = asyncio.create_task(term.put_blobs([large]))
+        await has_begun.wait()
+        sweeping = asyncio.create_task(term.sweep_blobs(set))
+        try:
+            (small,) = await asyncio.wait_for(term.put_blobs([b"small"]), PATIENCE_S)
+        finally:
+            may_go_on.set()
+        (name,), _ = await asyncio.gather(putting, sweeping)
+        assert [await term.get_blob(each) for each in (name, small)] == [large, b"small"]

@@ -5,7 +5,8 @@ Commit *n* is the record `ledger/n.changes`. Now and then the whole map after co
 """
 
 import asyncio
-from collections.abc import Mapping
+import itertools
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -21,6 +22,8 @@ Changes = Mapping[str, bytes | None]
 PREFIX = "ledger/"
 _RECORD_OVERHEAD_BYTES = 256
 _LEAST_LOG_BYTES = 512 << 10
+_ENCODED_AT_ONCE_BYTES = 1 << 20
+_LONG_MAP = b"\xdf"
 _REMEDY = "Restore a backup into an empty state folder."
 
 
@@ -87,7 +90,8 @@ class Ledger:
 
     async def commit(self, changes: Changes) -> None:
         async with self._turn:
-            size = await self._save(_name(self._state.number + 1, "changes"), changes)
+            packed = await records.compress(msgspec.msgpack.encode(changes))
+            size = await self._save(_name(self._state.number + 1, "changes"), packed)
             self._state.apply(changes)
             self._state.number += 1
             self._state.log_bytes += size + _RECORD_OVERHEAD_BYTES
@@ -101,14 +105,26 @@ class Ledger:
         if state.log_bytes < max(_LEAST_LOG_BYTES, state.whole_bytes):
             return
         name, state.log_bytes = _name(state.number, "whole"), 0
-        state.whole_bytes = await self._save(name, state.values)
+        state.whole_bytes = await self._save(
+            name, await records.compress_pieces(_encoded(dict(state.values)))
+        )
         await self._fence.write(Write(deletes=[KeyRange(PREFIX, name)]))
 
-    async def _save(self, name: str, changes: Changes) -> int:
-        packed = await records.compress(msgspec.msgpack.encode(changes))
+    async def _save(self, name: str, packed: bytes) -> int:
         for write in records.writes_for({name: packed}):
             await self._fence.write(write)
         return len(packed)
+
+
+def _encoded(values: Mapping[str, bytes]) -> Iterator[bytearray]:
+    """Yield a map's MessagePack in pieces. Encoding millions of rows at once would stall the leader."""
+    encoder, piece = msgspec.msgpack.Encoder(), bytearray(_LONG_MAP + len(values).to_bytes(4))
+    for each in itertools.chain.from_iterable(values.items()):
+        encoder.encode_into(each, piece, -1)
+        if len(piece) >= _ENCODED_AT_ONCE_BYTES:
+            yield piece
+            piece = bytearray()
+    yield piece
 
 
 def _name(number: int, kind: str) -> str:

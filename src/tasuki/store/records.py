@@ -5,7 +5,7 @@ record exists only once it is whole, and what a failed writer left behind is nev
 """
 
 import asyncio
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import zstandard
 
@@ -25,6 +25,12 @@ async def compress(data: bytes) -> bytes:
     if len(data) < _WORTH_A_THREAD_BYTES:
         return compress_now(data)
     return await asyncio.to_thread(compress_now, data)
+
+
+async def compress_pieces(pieces: Iterable[bytearray]) -> bytes:
+    """As `compress` of the joined pieces, which are taken in another thread."""
+    stream = zstandard.ZstdCompressor(write_checksum=True).compressobj()
+    return await asyncio.to_thread(lambda: b"".join([*map(stream.compress, pieces), stream.flush()]))
 
 
 def difference(data: bytes, base: bytes) -> bytes:
