@@ -6,6 +6,7 @@ schema       what one version allows
 groups       how much room groups of actions may take
 items        the packed form in which all of it is kept, logged and sent
 contents     the present entries, and what an update does to them
+timed        which rows with idle time-outs were written lately
 catalog      a version's schema with the entries that it starts from
 following    an item of one version, converted for another
 rows         entries as their writer thinks of them

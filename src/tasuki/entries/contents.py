@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from itertools import accumulate, chain, compress, islice, repeat, takewhile, zip_longest
+from itertools import accumulate, chain, compress, islice, repeat, zip_longest
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +15,7 @@ from tasuki.entries import items
 from tasuki.entries.items import Body, Change, Changes, Kind, ShallowBody, Space
 from tasuki.entries.packed import PackedRows, is_worth_packing, open_in_steps, size_bytes_of
 from tasuki.entries.schema import CheckedUpdate, Schema
+from tasuki.entries.timed import TimedWrites
 from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, TableEntry, Verb
 
 MOST_BYTES = 1 << 30
@@ -151,7 +152,7 @@ class Contents:
 
 
 class TimedRow(msgspec.Struct, frozen=True, gc=False):
-    """A row with an idle time-out, and the revision that last wrote it, which may have left it as it was."""
+    """A row with an idle time-out, and the revision that last modified it, perhaps to what it was."""
 
     value: bytes
     revision: int
@@ -201,10 +202,10 @@ class View:
         self,
         schema: Schema,
         contents: Contents,
-        written_at: Mapping[Space, dict[bytes, int]] | None = None,
+        timed: Mapping[Space, TimedWrites] | None = None,
     ) -> None:
         self.schema = schema
-        self._written_at = written_at or {}
+        self._timed = timed or {}
         self.listed = 0
         """How many items have been given out in bulk."""
         self._contents = contents
@@ -229,14 +230,13 @@ class View:
 
     def timed_keys_written_after(self, table: str, revision: int) -> tuple[list[bytes], int]:
         """List the rows with time-outs that later revisions wrote, oldest first. Also give the last one."""
-        written_at = self._written_at.get(Space(Kind.ROW, table), {})
-        count = len(list(takewhile(revision.__lt__, reversed(written_at.values()))))
-        return list(islice(reversed(written_at), count))[::-1], next(reversed(written_at.values()), revision)
+        timed = self._timed.get(Space(Kind.ROW, table))
+        return timed.keys_after(revision) if timed else ([], revision)
 
     def timed_row(self, table: str, key: bytes) -> TimedRow | None:
         space = Space(Kind.ROW, table)
-        value = self.value_of(space, key)
-        return None if value is None else TimedRow(value, self._written_at.get(space, {}).get(key, 0))
+        value, timed = self.value_of(space, key), self._timed.get(space)
+        return None if value is None else TimedRow(value, timed.modified_at(key) if timed else 0)
 
     def items_in(self, space: Space) -> Mapping[bytes, bytes]:
         return self._contents.spaces.get(space, {})

@@ -5,9 +5,10 @@ read again and again, and a row counts as hit whenever that has changed. A copy 
 too, which can only delay a notification. So one is never early.
 """
 
-from collections import OrderedDict, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import filterfalse
 
 import msgspec
 
@@ -37,10 +38,10 @@ class WatchedRow(msgspec.Struct, gc=False):
 
 @dataclass(slots=True)
 class _Cohort:
-    """The rows whose time-outs are within a factor of two, in the order in which they are to be read."""
+    """The rows whose time-outs are within a factor of two."""
 
-    keys: OrderedDict[bytes, None] = field(default_factory=OrderedDict)
-    left_in_sweep: int = 0
+    keys: dict[bytes, None] = field(default_factory=dict)
+    left_in_sweep: list[bytes] = field(default_factory=list)
     next_sweep_s: float = 0.0
 
 
@@ -55,23 +56,27 @@ class IdleWatch:
         self._rows: dict[bytes, WatchedRow] = {}
         self._cohorts: defaultdict[int, _Cohort] = defaultdict(_Cohort)
         self._unsorted: list[bytes] = []
+        self._unsearched: list[bytes] = []
         self._revision = self._searched_items = 0
         self._next_search_s = 0.0
 
     @property
     def has_rows_to_sort(self) -> bool:
-        return bool(self._unsorted)
+        return bool(self._unsorted or self._unsearched)
 
     def find_rows(self, view: View, now_s: float) -> None:
         """Put some of the rows that are new into their cohorts, those written last first."""
         held = view.items_in(Space(Kind.ROW, self.table.name))
-        if id(held) != self._searched_items or (now_s >= self._next_search_s and not self._unsorted):
+        if id(held) != self._searched_items or (now_s >= self._next_search_s and not self._unsearched):
             # Only a search finds a file's rows, and written rows that have other keys in the latest version.
-            self._unsorted, self._searched_items = list(held), id(held)
+            self._unsearched, self._searched_items = list(held), id(held)
             self._next_search_s = now_s + _SEARCH_PAUSE_S * len(held)
         written, self._revision = view.timed_keys_written_after(self.table.name, self._revision)
         self._unsorted += written
-        some, self._unsorted[-_SORTED_AT_ONCE:] = self._unsorted[-_SORTED_AT_ONCE:], []
+        keys = self._unsorted or self._unsearched
+        some, keys[-_SORTED_AT_ONCE:] = keys[-_SORTED_AT_ONCE:], []
+        for cohort in self._cohorts.values() if keys is self._unsearched else ():
+            some = list(filterfalse(cohort.keys.__contains__, some))
         for key in some:
             if (value := held.get(key)) and items.has_idle_timeout(value):
                 self._cohorts[_timeout_ns(value).bit_length()].keys[key] = None
@@ -79,27 +84,31 @@ class IdleWatch:
     def due_cohorts(self, now_s: float) -> list[int]:
         for cohort in self._cohorts.values():
             if not cohort.left_in_sweep and now_s >= cohort.next_sweep_s:
-                cohort.left_in_sweep = len(cohort.keys)
+                cohort.left_in_sweep = list(reversed(cohort.keys))
         return sorted(number for number, cohort in self._cohorts.items() if cohort.left_in_sweep)
 
     def is_sweeping(self, cohort_number: int) -> bool:
-        return self._cohorts[cohort_number].left_in_sweep > 0
+        return bool(self._cohorts[cohort_number].left_in_sweep)
 
     def next_rows(self, view: View, *, cohort_number: int, most: int, now_s: float) -> list[WatchedRow]:
         """Return the next rows of a cohort's sweep, and forget those that have left it."""
-        cohort, rows = self._cohorts[cohort_number], []
-        for _ in range(min(most, cohort.left_in_sweep)):
-            key, _ = cohort.keys.popitem(last=False)
-            cohort.left_in_sweep -= 1
-            written = view.timed_row(self.table.name, key)
-            if key in self._rows and self._rows[key].written != written:
+        cohort, rows, new = self._cohorts[cohort_number], [], []
+        for _ in range(min(most, len(cohort.left_in_sweep))):
+            key = cohort.left_in_sweep.pop()
+            written, row = view.timed_row(self.table.name, key), self._rows.get(key)
+            if row and row.written != written:
                 del self._rows[key]
+                row = None
             if written and (timeout_ns := _timeout_ns(written.value)).bit_length() == cohort_number:
-                if key not in self._rows:
-                    cell = items.state_id(key, self.table)
-                    self._rows[key] = WatchedRow(key, written, cell, timeout_ns * _NANOSECOND_S)
-                rows.append(self._rows[key])
-                cohort.keys[key] = None
+                if row is None:
+                    row = self._rows[key] = WatchedRow(key, written, 0, timeout_ns * _NANOSECOND_S)
+                    new.append(row)
+                rows.append(row)
+            else:
+                del cohort.keys[key]
+                self._unsorted.append(key)  # It may have another time-out now.
+        for row, cell in zip(new, items.state_ids([row.key for row in new], self.table), strict=True):
+            row.cell = cell
         longest_pause_s = (1 << cohort_number) * _NANOSECOND_S * _PAUSE_SHARE
         cohort.next_sweep_s = now_s + max(
             _LEAST_PAUSE_S, min(longest_pause_s, _SWEEP_PAUSE_S * len(cohort.keys))

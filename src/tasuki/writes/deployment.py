@@ -9,9 +9,10 @@ from dataclasses import dataclass
 from msgspec import structs
 
 from tasuki.entries import Catalog, Change, Contents, Rejection, Schema, Space, View
-from tasuki.entries.items import ORDER_BITS, encode, has_idle_timeout
+from tasuki.entries.items import ORDER_BITS, encode
 from tasuki.entries.merging import Edit, Merged, merge
 from tasuki.entries.runs import Run
+from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
@@ -92,8 +93,7 @@ class DeploymentWrites:
         self._coming_builds: list[tuple[Build, bytes]] = []
         """Those with other entries that it may be given, each with its encoded catalog."""
         self._two_banks: list[TwoBanks] | None = None
-        self._written_at: defaultdict[Space, dict[bytes, int]] = defaultdict(dict)
-        """The revision that last wrote each row with an idle time-out, oldest first."""
+        self._timed: defaultdict[Space, TimedWrites] = defaultdict(TimedWrites)
         self._branches = stored.head.branches
         self._decided: dict[int, dict[Space, list[Change]]] = {}
         self._saving: tuple[int, dict[int, Record]] | None = None
@@ -122,7 +122,7 @@ class DeploymentWrites:
             del self.writes[origin]
         if (origin := log.origin_of(releases[-1].build.lineage) if releases else 0) != self._latest_origin:
             self._latest_origin = origin
-            self._written_at.clear()
+            self._timed.clear()
         for name in self.catalogs.keys() - {release.build.catalog for release in self.releases}:
             del self.catalogs[name]
 
@@ -209,7 +209,7 @@ class DeploymentWrites:
     def view(self, release: Release) -> View:
         """Give the entries of one of `releases`."""
         contents = self._opened[release.build.lineage].contents
-        return View(self.catalogs[release.build.catalog].schema, contents, self._written_at)
+        return View(self.catalogs[release.build.catalog].schema, contents, self._timed)
 
     # Tables that hold two banks
 
@@ -378,7 +378,8 @@ class DeploymentWrites:
             self.written_bytes += transaction.size_bytes
             for lineage in changes.keys() & self._opened.keys() if transaction.unlogged_bytes else ():
                 self.logs[lineage].unlogged_bytes += transaction.unlogged_bytes
-            self._note_timed_rows(revision, changes.get(latest.build.lineage, {}))
+            for space, own in changes.get(latest.build.lineage, {}).items():
+                self._timed[space].note(revision, own)
             self.writes[log.origin_of(latest.build.lineage)] += 1
             if write.repeatable:
                 receipt = Receipt.of(
@@ -459,15 +460,6 @@ class DeploymentWrites:
             decided = self._decided.setdefault(lineage, defaultdict(list))
             for space, each in changes[lineage].items():
                 decided[space] += each
-
-    def _note_timed_rows(self, revision: int, changes: Mapping[Space, list[Change]]) -> None:
-        """Note when rows with idle time-outs were written, since that starts their time again."""
-        for space, each in changes.items():
-            written_at = self._written_at[space]
-            for change in each:
-                written_at.pop(change.key, None)
-                if change.value is not None and has_idle_timeout(change.value):
-                    written_at[change.key] = revision
 
     # Saving
 
