@@ -218,7 +218,8 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
         tenant.check(key)
     busy = [keys[int(random.paretovariate(0.5)) % len(keys)] for _ in range(1000)]
     requests = [leader.request(tenant.name, {"modify": tenant.rows([key])}) for key in busy]
-    print(f"  one write, ms: {spread(leader.in_turn(requests))}")
+    with timed(f"{len(requests):,} writes, one after the other"):
+        print(f"  one write, ms: {spread(leader.in_turn(requests))}")
     tenant.time_changes(keys)
 
 

@@ -20,7 +20,7 @@ import grpc
 from finsy.proto import p4r
 
 from benchmarks.writes import probe
-from benchmarks.writes.large_tables import AT_ONCE, Tenant, Updates, edits_beside, small_cluster
+from benchmarks.writes.large_tables import AT_ONCE, Tenant, Updates, edits_beside, small_cluster, timed
 from benchmarks.writes.speed import spread
 from tasuki.forwarding.packets import vxlan_header
 from tests.support.p4runtime import INSERT, Controller, connected
@@ -110,11 +110,12 @@ def main() -> None:
         tenant.demand["pps"] = 2 * options.per_s
         tenant.write_file([])
         tenant.apply()
-        with edits_beside(neighbour, "meanwhile"):
+        with edits_beside(neighbour, "meanwhile"), timed("learning, with the start"):
             delays_ms = learn(tenant, keys, options.per_s)
         print(f"  learnt {len(delays_ms):,} of {len(keys):,} at {options.per_s:,} a second")
         print(f"  delay, ms: {spread(delays_ms or [0])}")
-        print(f"  drops: {json.dumps(tenant.client.deployment(tenant.name).drops)}")
+        shown = tenant.client.deployment(tenant.name)
+        print(f"  lost: {json.dumps({**shown.drops, **shown.lost_digests})}")
         (held,) = (each.entries for each in tenant.client.tables(tenant.name) if each.name == probe.LARGE)
         if min(held, len(delays_ms)) < len(keys):
             sys.exit(1)

@@ -1,8 +1,10 @@
 """When digests are gathered, sent and held back, and when a row counts as idle."""
 
 import itertools
+from random import Random
 
-from finsy.proto import p4i, p4t
+import pytest
+from finsy.proto import p4i, p4r, p4t
 
 from tasuki import p4
 from tasuki.entries import Contents, Kind, Schema, Space, TimedRow, View, items
@@ -11,7 +13,7 @@ from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
 from tests.support.programs.large_tables import large_program
 
 SECOND_NS = 10**9
-A, B, C = (b"a",), (b"b",), (b"c",)
+A, B, C = ((8,), b"a"), ((8,), b"b"), ((8,), b"c")
 
 
 def sent(lists: DigestLists, config: p4.DigestConfig, now_s: float, *added) -> dict:
@@ -49,6 +51,20 @@ def test_many_digests_hold_no_more_between_them_than_one():
     lists.sharers = 1 << 15
     assert sent(lists, config, 0, A, B) == {1: [A, B]}
     assert sent(lists, config, 0, A, C) == {2: [A, C]}
+
+
+@pytest.mark.parametrize("shape", ["struct", "tuple"])
+def test_plain_digests_are_encoded_as_the_protobuf_library_would(shape):
+    random, digest, messages = Random(1), Digest(1, "d", "t", shape, {}, frozenset()), []
+    for _ in range(200):
+        widths = tuple(random.choices([1, 9, 32, 64, 65, 1100, 3000], k=random.randrange(8)))
+        values = (random.getrandbits(random.choice([0, 1, bits // 2, bits])) for bits in widths)
+        words = (
+            value.to_bytes(8 * -(-bits // 64), "little") for value, bits in zip(values, widths, strict=True)
+        )
+        messages.append((widths, b"".join(words)))
+    digest.add_to(listed := p4r.DigestList(), messages)
+    assert digest.is_plain and list(listed.data) == list(map(digest.write_data, messages))
 
 
 def test_a_digest_has_another_layout_if_its_members_have_other_names():

@@ -361,7 +361,9 @@ async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
         offered.extend(parts[0][0])
 
     turns, offered, config = [], [], p4.DigestConfig(max_timeout_ns=1, max_list_size=100)
-    pipeline = SimpleNamespace(digests={1: Digest(1, "wide", "table", "struct", {}, frozenset())})
+    pipeline = SimpleNamespace(
+        digests={1: Digest(1, "wide", "table", "struct", {}, frozenset())}, strings=None
+    )
     switch = SimpleNamespace(
         controllers=Controllers(),
         translator=Mock(),

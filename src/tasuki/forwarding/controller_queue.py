@@ -30,11 +30,10 @@ from tasuki.forwarding.node import DIGEST_CHANGED, DIGEST_UNREAD
 ROOM_BYTES = 16 << 20
 MOST_UNCONFIRMED_BYTES = 1 << 20
 """What one listener may have taken and not confirmed. That is kept beside `ROOM_BYTES`."""
-MOST_IN_A_BATCH, MOST_BYTES_IN_A_BATCH = 256, 256 << 10
+MOST_IN_A_BATCH, MOST_BYTES_IN_A_BATCH = 1024, 512 << 10
 PACKET_IN = ""
 """The kind of a packet-in. A digest's kind is the name of its table."""
 _BYTES_TO_KEEP_A_MESSAGE = 400
-_WORD_BITS, _WORD_BYTES = 64, 8
 
 Stamp = tuple[int, int]
 """A leader's epoch, and its clock. Of two orders, the one with the higher stamp was given later."""
@@ -58,14 +57,6 @@ class Message(NamedTuple):
     @property
     def size_bytes(self) -> int:
         return len(self.data) + _BYTES_TO_KEEP_A_MESSAGE
-
-    def values(self) -> tuple[bytes, ...]:
-        """Take a digest apart. Each value is big-endian, in as many bytes as its field has."""
-        values, start = [], 0
-        for bits in self.widths:
-            values.append(self.data[start : start + -(-bits // 8)][::-1])
-            start += max(1, -(-bits // _WORD_BITS)) * _WORD_BYTES
-        return tuple(values)
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,30 +2,62 @@
 
 import itertools
 import math
-from collections.abc import Collection, Container, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 
 import msgspec
 from finsy.proto import p4d, p4i, p4r, p4t
 
 from tasuki import digests, p4
 from tasuki.entries import TableEntry, View
-from tasuki.p4runtime.values import invalid, to_bytes, to_signed_bytes
+from tasuki.p4runtime.values import field_head, invalid, to_bytes, to_signed_bytes
 
-Values = tuple[bytes, ...]
-"""One digest, as a switch gives it: each field's bits."""
+Values = tuple[tuple[int, ...], bytes]
+"""One digest, as a switch gives it: each member's width, and the members in whole little-endian words."""
 
 _LONGEST_LIST = 1000
 _MOST_UNACKNOWLEDGED = 1 << 16
 _NANOSECOND_S = 1e-9
+_WORD_BITS, _WORD_BYTES = 64, 8
 _MEMBERS_OF_A_USUAL_DIGEST, _BYTES_OF_A_USUAL_DIGEST = 8, 256
 
 
-def weight_of(values: Values) -> int:
+def weight_of(widths: tuple[int, ...]) -> int:
     """Say for how many usual digests one counts, in the leader's time and memory."""
-    return max(
-        1, len(values) // _MEMBERS_OF_A_USUAL_DIGEST, sum(map(len, values)) // _BYTES_OF_A_USUAL_DIGEST
+    size_bytes = sum(each.stop - each.start for each in _places(widths))
+    return max(1, len(widths) // _MEMBERS_OF_A_USUAL_DIGEST, size_bytes // _BYTES_OF_A_USUAL_DIGEST)
+
+
+@lru_cache(maxsize=256)
+def _places(widths: tuple[int, ...]) -> list[slice]:
+    """Say which bytes of a digest each member has."""
+    starts = itertools.accumulate(
+        (_WORD_BYTES * max(1, -(-bits // _WORD_BITS)) for bits in widths), initial=0
     )
+    return [slice(start, start - bits // -8) for start, bits in zip(starts, widths, strict=False)]
+
+
+class _Heads(dict[int, bytes]):
+    """By a content's length, the bytes before it in a message that has it in these nested fields."""
+
+    def __init__(self, *field_numbers: int) -> None:
+        self._field_numbers = field_numbers
+
+    def __missing__(self, length: int) -> bytes:
+        head = b""
+        for number in reversed(self._field_numbers):
+            head = field_head(number, len(head) + length) + head
+        if length <= _BYTES_OF_A_USUAL_DIGEST:
+            self[length] = head
+        return head
+
+
+_MEMBER_HEADS = _Heads(p4d.P4StructLike.MEMBERS_FIELD_NUMBER, p4d.P4Data.BITSTRING_FIELD_NUMBER)
+_DATA_HEADS = {
+    "struct": _Heads(p4r.DigestList.DATA_FIELD_NUMBER, p4d.P4Data.STRUCT_FIELD_NUMBER),
+    "tuple": _Heads(p4r.DigestList.DATA_FIELD_NUMBER, p4d.P4Data.TUPLE_FIELD_NUMBER),
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,8 +106,26 @@ class Digest:
         row = view.find(self.row(p4.DigestConfig()))
         return p4.digest_config_in(row.calls) if isinstance(row, TableEntry) else None
 
+    @property
+    def is_plain(self) -> bool:
+        """Whether it is a struct or a tuple of unsigned numbers, which takes a tenth of the time to write."""
+        return self.shape in _DATA_HEADS and not (self.signed_bits or self.booleans)
+
+    def add_to(self, listed: p4r.DigestList, messages: Iterable[Values]) -> None:
+        if not self.is_plain:
+            listed.data.extend(map(self.write_data, messages))
+            return
+        heads, encoded = _DATA_HEADS[self.shape], list[bytes]()
+        for widths, words in messages:
+            numbers = [words[place].rstrip(b"\0")[::-1] or b"\0" for place in _places(widths)]
+            members = b"".join([_MEMBER_HEADS[len(number)] + number for number in numbers])
+            encoded += heads[len(members)], members
+        listed.MergeFromString(b"".join(encoded))
+
     def write_data(self, values: Values) -> p4d.P4Data:
-        members = [self._write_member(at, int.from_bytes(value)) for at, value in enumerate(values)]
+        widths, words = values
+        numbers = (int.from_bytes(words[place], "little") for place in _places(widths))
+        members = list(itertools.starmap(self._write_member, enumerate(numbers)))
         if self.shape == "tuple":
             return p4d.P4Data(tuple=p4d.P4StructLike(members=members))
         if self.shape == "struct" or len(members) != 1:
@@ -121,15 +171,15 @@ class DigestLists:
     def __init__(self, list_ids: Iterator[int]) -> None:
         self._list_ids = list_ids
         self.sharers = 1
-        self._weight = 1  # of each message, since all are of one size
+        self.weight = 1  # of each message, since all are of one size
         self._gathered: dict[Values, float] = {}  # with when each came
         self._sent: dict[int, tuple[float, list[Values]]] = {}  # by list id, with when each was sent
         self._held_back: set[Values] = set()
 
     def add(self, values: Values, config: p4.DigestConfig, now_s: float) -> bool:
         """Say whether it is to be sent, as it is unless it repeats another."""
-        self._weight = weight_of(values)
-        self._expire(config, now_s)
+        if values in self._held_back:
+            self._expire(config, now_s)
         if is_new := values not in self._held_back and values not in self._gathered:
             self._gathered[values] = now_s
         return is_new
@@ -149,6 +199,7 @@ class DigestLists:
     ) -> Iterator[tuple[int, list[Values]]]:
         """Yield each list that is to be sent now, with its id. `at_once` leaves nothing gathered."""
         while self._gathered and (at_once or self.due_s(config) <= now_s):
+            self._expire(config, now_s)
             list_id, messages = (
                 next(self._list_ids),
                 list(itertools.islice(self._gathered, _list_size(config))),
@@ -168,7 +219,7 @@ class DigestLists:
             self.acknowledge(list_id)
 
     def _fills_its_share(self, messages: Collection[Values]) -> bool:
-        return len(messages) * self._weight * self.sharers >= _MOST_UNACKNOWLEDGED
+        return len(messages) * self.weight * self.sharers >= _MOST_UNACKNOWLEDGED
 
 
 def _list_size(config: p4.DigestConfig) -> int:

@@ -3,9 +3,21 @@
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+WITH_LENGTH = 2
+"""The wire type of a field that holds a message or a byte string."""
+
 
 def invalid(message: str) -> GRPCError:
     return GRPCError(Status.INVALID_ARGUMENT, message)
+
+
+def field_head(number: int, length: int) -> bytes:
+    """Encode what comes before a field's content of so many bytes."""
+    return _varint(number << 3 | WITH_LENGTH) + _varint(length)
+
+
+def _varint(number: int) -> bytes:
+    return bytes([number]) if number < 0x80 else bytes([number & 0x7F | 0x80]) + _varint(number >> 7)
 
 
 def to_bytes(number: int) -> bytes:

@@ -16,14 +16,14 @@ from grpclib.exceptions import GRPCError
 from tasuki.control.pacing import Pace
 from tasuki.entries import MOST_UPDATES
 from tasuki.entries._reading import cut_protobuf
-from tasuki.p4runtime.values import invalid
+from tasuki.p4runtime.values import WITH_LENGTH, field_head, invalid
 from tasuki.wire.p4runtime import calls
 
 LARGEST_PART_BYTES = 2 << 20
 """Of one update, or of one entity that a read asks for."""
 
 _PARTS_IN_A_STEP = 5000
-_VARINT, _WITH_LENGTH = 0, 2
+_VARINT = 0
 _FIXED_BYTES = {1: 8, 5: 4}
 _LONGEST_VARINT_BITS = 70
 
@@ -51,7 +51,7 @@ class Parts(Generic[Part]):
 
 async def take_apart(kind: type[Request], encoded: bytes, field: str) -> tuple[Request, list[bytes]]:
     """Parse all of a request but one field. Return that too, as the messages that it is given as."""
-    wanted_tag = kind.DESCRIPTOR.fields_by_name[field].number << 3 | _WITH_LENGTH
+    wanted_tag = kind.DESCRIPTOR.fields_by_name[field].number << 3 | WITH_LENGTH
     rest, parts, at, pace = bytearray(), [], 0, Pace()
     while at < len(encoded):
         tag, content_at, end = _field_at(encoded, at)
@@ -72,15 +72,14 @@ async def take_apart(kind: type[Request], encoded: bytes, field: str) -> tuple[R
 
 def as_field(kind: type[Message], field: str, encoded: bytes) -> bytes:
     """Encode a message that has just one field, given that field's encoded message."""
-    tag = kind.DESCRIPTOR.fields_by_name[field].number << 3 | _WITH_LENGTH
-    return _varint(tag) + _varint(len(encoded)) + encoded
+    return field_head(kind.DESCRIPTOR.fields_by_name[field].number, len(encoded)) + encoded
 
 
 def _field_at(encoded: bytes, at: int) -> tuple[int, int, int]:
     """Return a field's tag, where its content begins, and where it ends."""
     tag, at = _varint_at(encoded, at)
     wire_type = tag & 7
-    if wire_type == _WITH_LENGTH:
+    if wire_type == WITH_LENGTH:
         length, at = _varint_at(encoded, at)
     elif wire_type == _VARINT:
         length = _varint_at(encoded, at)[1] - at
@@ -100,10 +99,6 @@ def _varint_at(encoded: bytes, at: int) -> tuple[int, int]:
             return number, at
         shift += 7
     raise _malformed()
-
-
-def _varint(number: int) -> bytes:
-    return bytes([number]) if number < 0x80 else bytes([number & 0x7F | 0x80]) + _varint(number >> 7)
 
 
 def _malformed() -> GRPCError:

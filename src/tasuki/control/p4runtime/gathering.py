@@ -8,6 +8,7 @@ import asyncio
 import itertools
 import math
 import time
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -22,9 +23,12 @@ from tasuki.p4runtime.digests import Digest, DigestLists, Values, weight_of
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.rollout import version_key
 
-MOST_DIGESTS_PER_S = 2000
-_DIGESTS_FOR_A_FETCH = 10
+MOST_DIGESTS_PER_S, MOST_LISTS_PER_S = 50_000, 4000
+_DIGESTS_FOR_A_FETCH = 250
 """What each fetch that finds any is charged besides."""
+_DIGESTS_FOR_A_SLOW_ONE = 10
+"""What a digest is charged if it is not plain, or if its program translates any type to strings."""
+_DIGESTS_IN_A_STEP = 200
 _LOOK_AGAIN_S = 0.1
 
 
@@ -74,24 +78,33 @@ class Gatherer:
             layouts = await self._layouts_of([message for _, message in batch.messages])
             configs = await self._follow_the_program({message.kind for _, message in batch.messages})
             self._queues.add(fetched)
-            weight, pace = 0, Pace()
+            now_s, charge = time.monotonic(), self._weigh(batch)
             for (number, message), layout in zip(batch.messages, layouts, strict=True):
-                gathering, values = self._gatherings.get(message.kind), message.values()
+                gathering, values = self._gatherings.get(message.kind), (message.widths, message.data)
                 if gathering and gathering.digest.layout == layout:
-                    if gathering.lists.add(values, configs[message.kind], time.monotonic()):
+                    if gathering.lists.add(values, configs[message.kind], now_s):
                         gathering.places[values] = fetched, number
                 else:
                     fetched.unusable.add(number)
                 fetched.through = number
                 fetched.kinds.add(message.kind)
-                weight += weight_of(values)
-                await pace.step()
             await self._send_lists(configs, at_once=batch.must_confirm)
-        if weight:
+        if charge:
             self._has_gathered.set()
-            cost_s = (_DIGESTS_FOR_A_FETCH + weight) / MOST_DIGESTS_PER_S
-            self._next_fetch_s = max(self._next_fetch_s, time.monotonic()) + cost_s
+            self._next_fetch_s += (_DIGESTS_FOR_A_FETCH + charge) / MOST_DIGESTS_PER_S
             await asyncio.sleep(self._next_fetch_s - time.monotonic())
+
+    def _weigh(self, batch: Batch) -> int:
+        """Tell each list how much its messages weigh, and say for how many usual digests a batch counts."""
+        charge = 0
+        for (kind, widths), count in Counter((each.kind, each.widths) for _, each in batch.messages).items():
+            weight = weight_of(widths)
+            if gathering := self._gatherings.get(kind):
+                gathering.lists.weight = weight
+                if not gathering.digest.is_plain or gathering.pipeline.strings:
+                    weight *= _DIGESTS_FOR_A_SLOW_ONE
+            charge += count * weight
+        return charge
 
     async def send_as_they_fall_due(self) -> None:
         while True:
@@ -145,7 +158,7 @@ class Gatherer:
         return configs
 
     async def _send_lists(self, configs: dict[str, p4.DigestConfig], *, at_once: bool) -> None:
-        responses, pace, self._due_s = [], Pace(), math.inf
+        responses, pace, began_s, self._due_s = [], Pace(), time.monotonic(), math.inf
         for table, config in configs.items():
             gathering = self._gatherings[table]
             for list_id, messages in list(
@@ -154,13 +167,16 @@ class Gatherer:
                 listed = p4r.DigestList(
                     digest_id=gathering.digest.id, list_id=list_id, timestamp=time.time_ns()
                 )
-                for values in messages:
-                    listed.data.append(gathering.digest.write_data(values))
-                    del gathering.places[values]
+                count = max(1, _DIGESTS_IN_A_STEP // gathering.lists.weight)
+                for start in range(0, len(messages), count):
+                    gathering.digest.add_to(listed, messages[start : start + count])
                     await pace.step()
+                for values in messages:
+                    del gathering.places[values]
                 self._switch.translator(gathering.pipeline).to_strings(listed)
                 responses.append(Response(digest=listed))
             self._due_s = min(self._due_s, gathering.lists.due_s(config))
+        self._next_fetch_s = max(self._next_fetch_s, began_s) + len(responses) / MOST_LISTS_PER_S
         positions = self._positions()
         reached = {key: number for key, number in positions.items() if number != self._delivered.get(key)}
         if responses or reached:

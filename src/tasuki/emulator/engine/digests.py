@@ -7,6 +7,7 @@ dropped with its writes, the digest is never let out.
 """
 
 from collections.abc import Sequence
+from itertools import chain
 
 from tasuki.emulator.engine.memory import WORD_BYTES, words_for, zeroed
 
@@ -55,9 +56,8 @@ class DigestRing:
         self.take_new(withhold=False)
         spans, self._let_out = self._let_out, []
         oldest = self._view[COUNT_WORD] - self._record_count
-        records = [self._record(n) for span in spans for n in range(max(span.start, oldest), span.stop)]
+        numbers = chain.from_iterable(range(max(span.start, oldest), span.stop) for span in spans)
+        words, size, count = self.words, self._record_bytes, self._record_count
+        starts = [FIRST_RECORD_WORD * WORD_BYTES + number % count * size for number in numbers]
+        records = [words[start : start + size] for start in starts]
         return records, sum(map(len, spans)) - len(records)
-
-    def _record(self, number: int) -> bytes:
-        start = FIRST_RECORD_WORD * WORD_BYTES + number % self._record_count * self._record_bytes
-        return self.words[start : start + self._record_bytes]
