@@ -28,7 +28,7 @@ from pathlib import Path
 
 from benchmarks.control import hostile
 from benchmarks.main_job import measures, summary
-from benchmarks.main_job.editor import Edit, Editor
+from benchmarks.main_job.editor import Edit, Editor, read_all
 from benchmarks.main_job.workloads import prepare, with_reprogramming
 from tasuki import api
 from tasuki.client import Client
@@ -101,9 +101,9 @@ class Parts:
 
 
 def deploy(cluster: RunningCluster, exercise: Exercise) -> Iterator[str]:
-    client = exercise.client
+    client, bodies = exercise.client, {each.version.name: each.body for each in read_all(exercise.firsts)}
     with measures.counting_costs(cluster, client) as costs:
-        started_s, refused = time.monotonic(), exercise.deploy()
+        started_s, refused = time.monotonic(), exercise.deploy(bodies)
         elapsed_s = time.monotonic() - started_s
     yield f"{len(exercise.firsts)} first versions: live after {elapsed_s:.1f} s; {len(refused)} refused"
     yield summary.describe_phases([client.versions(each.name)[0].phases_s for each in exercise.firsts])

@@ -3,13 +3,16 @@
 import hashlib
 import json
 import math
+import multiprocessing
+import os
 import random
 import threading
 import time
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import accumulate
+from typing import NamedTuple
 
 import msgspec
 
@@ -19,7 +22,8 @@ from tasuki.emulator.traffic import Traffic, Version
 
 KINDS = ("tables", "entries", "refusals")
 _PREPARING_S = 2.0
-"""An edit's files are read this long before it is due."""
+"""The checker of packets hears of an edit this long before it is due."""
+_MOST_READERS = 8
 _MOST_WAITING = 512
 _ROWS_THAT_NO_FABRIC_HOLDS = (1 << 31) - 1
 
@@ -41,6 +45,13 @@ class Edit:
     phases_s: Mapping[str, float] = field(default_factory=dict)
 
 
+class _Read(NamedTuple):
+    version: Version
+    body: bytes
+    program: bytes
+    """Its digest."""
+
+
 class Editor:
     """An edit waits only for the answer to its own deployment's previous edit, and that wait counts."""
 
@@ -49,7 +60,7 @@ class Editor:
         self._traffic = traffic
         self._unsent = list(exercise.edits)
         self._random = random.Random(0) if poisson else None
-        self._programs = {version.name: _program_digest(version) for version in exercise.firsts}
+        self._programs = {each.version.name: each.program for each in read_all(exercise.firsts)}
         self.latest = {version.name: version for version in exercise.firsts}
         self.edits: list[Edit] = []
 
@@ -92,28 +103,31 @@ class Editor:
     def _submit(self, versions: Sequence[Version], gap_s: float) -> list[Edit]:
         sent = {version.path for version in versions}
         self._unsent = [version for version in self._unsent if version.path not in sent]
+        all_read = read_all(versions)
         gaps_s = (self._random.expovariate(1) * gap_s if self._random else gap_s for _ in versions)
         moments_s = accumulate(gaps_s, initial=time.monotonic() + min(_PREPARING_S, len(versions) / 20))
         answered: dict[str, threading.Event] = {}
         futures = []
         with ThreadPoolExecutor(_MOST_WAITING) as pool:
-            for version, due_s in zip(versions, moments_s, strict=False):
+            for read, due_s in zip(all_read, moments_s, strict=False):
                 time.sleep(max(0, due_s - _PREPARING_S - time.monotonic()))
-                previous, answered[version.name] = answered.get(version.name), threading.Event()
-                futures.append(pool.submit(self._edit, version, due_s, previous, answered[version.name]))
+                name = read.version.name
+                previous, answered[name] = answered.get(name), threading.Event()
+                futures.append(pool.submit(self._edit, read, due_s, previous, answered[name]))
         edits = [future.result() for future in futures]
         self.edits += edits
         return edits
 
     def _edit(
-        self, version: Version, due_s: float, previous: threading.Event | None, answered: threading.Event
+        self, read: _Read, due_s: float, previous: threading.Event | None, answered: threading.Event
     ) -> Edit:
-        name, file, program = version.name, version.path.stem, _program_digest(version)
+        version, body, program = read
+        name, file = version.name, version.path.stem
         try:
             if previous:
                 previous.wait()
             kind = "entries" if program == self._programs[name] else "tables"
-            number = self._exercise.submit(self._traffic, version, at_s=due_s)
+            number = self._exercise.submit(self._traffic, version, at_s=due_s, body=body)
             answered_s = time.monotonic() - due_s
             if number is not None:
                 self.latest[name], self._programs[name] = version, program
@@ -129,6 +143,16 @@ class Editor:
         return Edit(file, name, kind, answered_s, wait_s, *costs)
 
 
-def _program_digest(version: Version) -> bytes:
-    parts = msgspec.json.decode(version.request(), type=dict[str, msgspec.Raw])
-    return hashlib.sha256(parts["program"]).digest()
+def read_all(versions: Sequence[Version]) -> list[_Read]:
+    """Read files before any is due. Each tenant has a machine for that, and here one process plays all."""
+    workers = min(_MOST_READERS, len(os.sched_getaffinity(0)))
+    if len(versions) <= _MOST_READERS:
+        return list(map(_read, versions))
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
+        return list(pool.map(_read, versions))
+
+
+def _read(version: Version) -> _Read:
+    body = version.request()
+    program = msgspec.json.decode(body, type=dict[str, msgspec.Raw])["program"]
+    return _Read(version, body, hashlib.sha256(program).digest())

@@ -90,10 +90,17 @@ class Exercise:
     def demand_pps(self) -> float:
         return sum(demand.pps for version in self.firsts for demand in version.service.demand)
 
-    def deploy(self) -> list[str]:
-        """Waits until the first versions are live. Gives those refused, which are then left out."""
+    def deploy(self, bodies: Mapping[str, bytes] = {}) -> list[str]:
+        """Waits until the first versions are live. Gives those refused, which are then left out.
+
+        `bodies` are the requests that have been read already, by name.
+        """
+
+        def submit(version: Version) -> tuple[str, int | None]:
+            return version.name, self._submit(version.name, bodies.get(version.name) or version.request())
+
         with ThreadPoolExecutor(_DEPLOYMENTS_AT_ONCE) as pool:
-            numbers = dict(pool.map(lambda v: (v.name, self._submit(v.name, v.request())), self.firsts))
+            numbers = dict(pool.map(submit, self.firsts))
         for name, number in numbers.items():
             if number is not None:
                 self.client.wait_until_live(name, number)
@@ -134,10 +141,13 @@ class Exercise:
         live_s = None if number is None else self.wait_until_live(traffic, version.name, number) - started_s
         return EditOutcome(version.path.stem, acknowledged_s, live_s)
 
-    def submit(self, traffic: Traffic, version: Version, *, at_s: float = 0) -> int | None:
-        """Submits it, no sooner than the monotonic time `at_s`. Returns its number, or None if refused."""
+    def submit(self, traffic: Traffic, version: Version, *, at_s: float = 0, body: bytes = b"") -> int | None:
+        """Submits it, no sooner than the monotonic time `at_s`. Returns its number, or None if refused.
+
+        `body` is the version's request, if that has been read already.
+        """
         name, before = version.name, self._versions_before.get(version.name, 0)
-        position, body = self.client.deployment(name).version - before + 1, version.request()
+        position, body = self.client.deployment(name).version - before + 1, body or version.request()
         is_acceptable = version.path.stem not in self.refused_edits
         if is_acceptable:
             traffic.allow(name, position, version.vectors())
