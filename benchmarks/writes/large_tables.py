@@ -104,7 +104,7 @@ class Tenant:
         if found != (expected or value_of(key)):
             raise RuntimeError(f"A packet with key {key} met {found}.")
 
-    def time_changes(self, keys: Sequence[int]) -> None:
+    def time_changes(self, keys: Sequence[int], neighbour: "Tenant") -> None:
         for what, table in (("edit of another table", "step0"), ("edit of the large table", probe.LARGE)):
             self.tables[table]["max_size"] += 8
             with timed(what):
@@ -119,6 +119,9 @@ class Tenant:
                 frame = self.client.trace(self.name, packet).frame
             if probe.FRAME.unpack(bytes.fromhex(frame or ""))[1] != value_of(key):
                 raise RuntimeError(f"The trace of key {key} is wrong.")
+        with edits_beside(neighbour, "beside traces"):
+            for _ in range(60):
+                self.client.trace(self.name, packet)
         segments = self.client.explain(self.name).segments
         holding = next(each for each in segments if any(t.startswith(probe.LARGE) for t in each.tables))
         with timed("drain of a host"):
@@ -158,7 +161,7 @@ def from_a_file(tenant: Tenant, neighbour: Tenant, keys: list[int], spare: list[
     tenant.write_file(keys)
     with edits_beside(neighbour, "meanwhile"), timed("first version"):
         tenant.apply()
-    tenant.time_changes(keys)
+    tenant.time_changes(keys, neighbour)
     for what in ("one more row", "one more row, beside a write"):
         keys.insert(random.randrange(len(keys)), added := spare.pop())
         tenant.write_file(keys)
@@ -197,7 +200,7 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
     tenant.apply()
     batches = [keys[start : start + BATCH] for start in range(0, len(keys), BATCH)]
     requests = [leader.request(tenant.name, {"insert": tenant.rows(batch)}) for batch in batches[::2]]
-    with edits_beside(neighbour, "meanwhile"), timed("batches over HTTP", sum(map(len, batches[::2]))):
+    with timed("batches over HTTP", sum(map(len, batches[::2]))):
         leader.in_turn(requests, connections=AT_ONCE)
     with (
         connected(tenant.state, tenant.name) as address,
@@ -209,18 +212,21 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
         write, updates = channel.unary_unary("/p4.v1.P4Runtime/Write"), Updates(controller)
         requests = [updates.inserting(batch, 3600) for batch in batches[1::2]]
         rows = sum(map(len, batches[1::2]))
-        with edits_beside(neighbour, "meanwhile"), timed("batches over P4Runtime", rows):
+        with timed("batches over P4Runtime", rows):
             list(pool.map(write, requests))
         with timed(f"an idle time-out of {IDLE_TIMEOUT_S} s"):
             write(updates.inserting([spare.pop()], IDLE_TIMEOUT_S))
             controller.receive()
+    requests = [leader.request(tenant.name, {"modify": tenant.rows(batch)}) for batch in batches[::2]]
+    with edits_beside(neighbour, "meanwhile"), timed("modifies over HTTP", 2 * sum(map(len, batches[::2]))):
+        leader.in_turn(2 * requests, connections=AT_ONCE)
     for key in (keys[0], keys[-1]):
         tenant.check(key)
     busy = [keys[int(random.paretovariate(0.5)) % len(keys)] for _ in range(1000)]
     requests = [leader.request(tenant.name, {"modify": tenant.rows([key])}) for key in busy]
     with timed(f"{len(requests):,} writes, one after the other"):
         print(f"  one write, ms: {spread(leader.in_turn(requests))}")
-    tenant.time_changes(keys)
+    tenant.time_changes(keys, neighbour)
 
 
 @contextlib.contextmanager

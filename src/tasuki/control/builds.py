@@ -38,7 +38,7 @@ from tasuki.p4 import (
     unused_rows,
     unused_tables,
 )
-from tasuki.p4.limits import LARGE_ROWS_BYTES, words
+from tasuki.p4.limits import words
 from tasuki.p4.presets import write_presets
 from tasuki.p4.runtime import load_presets
 from tasuki.p4runtime.p4info import packet_out_fields
@@ -59,6 +59,9 @@ from tasuki.split import (
 )
 from tasuki.trial import Sandbox
 from tasuki.writes import Kept
+
+_MOST_DRAFTED_ROWS, _MOST_DRAFTED_CATALOG_BYTES = 4_000_000, 32 << 20
+"""So many usual rows take about 6 s to compile if the memo lacks them, and under 1 s if it has them."""
 
 
 class Target(Protocol):
@@ -206,7 +209,9 @@ def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) 
 
 def _has_few_rows(request: Request, kept: Kept | None) -> bool:
     """A draft holds room until its rows are compiled, and other tenants' refusals wait for that."""
-    return request.chunks is None and (kept is None or len(kept.catalog) < LARGE_ROWS_BYTES)
+    if kept:
+        return len(kept.catalog) <= _MOST_DRAFTED_CATALOG_BYTES
+    return sum(chunk.count for chunk in request.chunks or ()) <= _MOST_DRAFTED_ROWS
 
 
 def _draft(job: CompileJob, request: Request, written: Split, arrays: Arrays) -> Draft | None:

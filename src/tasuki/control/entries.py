@@ -13,7 +13,7 @@ import msgspec
 
 from tasuki.control.blobs import Blobs
 from tasuki.control.callers import commit_guard, require_token
-from tasuki.control.pacing import Pace, in_steps
+from tasuki.control.pacing import BulkPace, in_steps
 from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
 from tasuki.control.writing import Writing
@@ -484,7 +484,7 @@ class Entries:
 
 
 async def _check_each(updates: Iterable[Update], schema: Schema) -> Checked:
-    checked, size_bytes, pace = [], 0, Pace()
+    checked, size_bytes, pace = [], 0, BulkPace()
     for update in updates:
         checked.append(each := schema.check(update))
         size_bytes += len(each.body or b"") if isinstance(each, CheckedUpdate) else 0

@@ -5,6 +5,7 @@ What `situation` shows is always durable, but for the nodes' latest counts, whic
 
 import asyncio
 import contextlib
+import contextvars
 import itertools
 import time
 import weakref
@@ -16,7 +17,7 @@ from typing import Any, TypeVar, cast
 
 import structlog
 
-from tasuki.control import ledger
+from tasuki.control import ledger, pacing
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.callers import commit_guard
@@ -264,7 +265,9 @@ class Leader:
             if not task.cancelled():
                 task.exception()  # Nobody else may be left to take it.
 
-        task = asyncio.create_task(edit())
+        context = contextvars.copy_context()
+        context.run(pacing.is_an_edit.set, True)
+        task = asyncio.create_task(edit(), context=context)
         self._edits.add(task)
         task.add_done_callback(end)
         try:
@@ -390,6 +393,7 @@ class Leader:
             ticket.compilations.give_up()
 
     def _post(self, event: reconciler.Input) -> None:
+        pacing.give_way()
         self._inbox.append(event)
         self._woken.set()
 

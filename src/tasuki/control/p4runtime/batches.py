@@ -25,7 +25,7 @@ from tasuki.control.inspection import arrays, registers
 from tasuki.control.p4runtime import configs, framing, numbering
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.control.pacing import Pace
+from tasuki.control.pacing import BulkPace, Pace
 from tasuki.entries import TableEntry, Verb, View
 from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
 from tasuki.entries.schema import TOO_MANY_KEYS
@@ -198,7 +198,7 @@ async def _write_in_runs(
     if len(encoded) < _FEWEST_READ_IN_RUNS or request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
         return None
     pipeline = (await switch.config()).pipeline
-    forms, runs, pace = table_forms(pipeline), list[Run](), Pace()
+    forms, runs, pace = table_forms(pipeline), list[Run](), BulkPace()
     for start in range(0, len(encoded), MOST_ROWS_IN_A_RUN):
         for part in read_updates(list(encoded[start : start + MOST_ROWS_IN_A_RUN]), forms):
             if not isinstance(part, Run):
@@ -284,7 +284,7 @@ async def _plan(switch: Switch, request: p4r.WriteRequest, updates: framing.Part
     translator = switch.translator(pipeline)
     if request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
         raise invalid("The request's atomicity is none that P4Runtime has.")
-    batch, pace = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), Pace()
+    batch, pace = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), BulkPace()
     call_count = match_words = 0
     for position, update in enumerate(updates):
         try:

@@ -18,7 +18,7 @@ from tasuki import p4
 from tasuki.control.inspection import arrays as cells
 from tasuki.control.inspection import registers
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.control.pacing import Pace
+from tasuki.control.pacing import BulkPace
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
@@ -55,7 +55,7 @@ class Reader:
 
     def __init__(self, switch: Switch, version: int, pipeline: Pipeline) -> None:
         self.switch, self.pipeline = switch, pipeline
-        self.pace = Pace()
+        self.pace = BulkPace()
         self._version = version
         self._counts: dict[str, Mapping[int, tuple[int, int]]] = {}
         self._counters_asked: set[str] = set()
