@@ -88,7 +88,9 @@ class _Builder:
     def __init__(self, flow: Dataflow, passes: Collection[Pass]) -> None:
         self._flow, self._passes = flow, passes
         self._fans_out = any(unit.table.fans_out for unit in flow.units)
+        self._branches = {unit.branch for unit in flow.units}
         self.points = choose_points(flow, passes)
+        self._inputs = {*self.points.codings, *(t for t in flow.parsed.values() if t.kind == "parsed")}
         self.nodes: list[Node] = []
         self.writer: dict[Term, int] = {}
         self.reads: list[dict[Term, Use]] = []
@@ -143,7 +145,9 @@ class _Builder:
         reads = self._frontier(uses, own)
         pending, seen = list(made_of), set[Term]()
         while pending:
-            for point in self.points.inputs.get(pending.pop(), frozenset()) - seen:
+            for point in self.points.inputs.get(pending.pop(), ()):
+                if point in seen:
+                    continue
                 seen.add(point)
                 if point.origins & own:
                     pending += point.operands
@@ -154,12 +158,13 @@ class _Builder:
 
     def _frontier(self, uses: Iterable[Use], own: int = 0) -> dict[Term, Use]:
         """The points and parsed values that these uses come to, less the `own` unit's."""
-        codings = self.points.codings
+        inputs = self._inputs
 
         def is_input(term: Term) -> bool:
-            return term.kind == "parsed" or (term in codings and not term.origins & own)
+            return term in inputs and not term.origins & own
 
-        return {term: use for term, use in Demand(uses, is_input).uses.items() if is_input(term)}
+        found = Demand(uses, is_input).uses
+        return {term: use for term, use in found.items() if term in inputs and not term.origins & own}
 
     def _node_names(self) -> Iterator[str]:
         """A name is the same in the next version, which is how an edit starts from the last split."""
@@ -176,7 +181,7 @@ class _Builder:
 
     def _units(self) -> Iterator[search.Unit]:
         program = self._flow.program
-        in_source = self._source_order()
+        in_source, repeats = self._source_order(), {"repeat", "rename"} <= set(self._passes)
         last_user: dict[str, int] = {}
         for i, (node, name) in enumerate(zip(self.nodes, self._names, strict=True)):
             after = self._waits(self.reads[i])
@@ -184,7 +189,7 @@ class _Builder:
                 repeatable = bool(node) and "recompute" in self._passes
                 yield search.Unit(name, staged=False, after=tuple(after.items()), repeatable=repeatable)
                 continue
-            for array in node.arrays:
+            for array in (arrays := node.arrays):
                 after.setdefault(last_user.get(array, i), 0)
                 last_user[array] = i
             after.pop(i, None)
@@ -194,10 +199,10 @@ class _Builder:
                 name,
                 *table_blocks(node.table, program),
                 staged=not node.is_glue,
-                arrays=tuple(array_need(program.arrays[array]) for array in node.arrays),
+                arrays=tuple([array_need(program.arrays[array]) for array in arrays]),
                 after=tuple(after.items()),
                 follows=self._follows(node, i),
-                repeatable={"repeat", "rename"} <= set(self._passes) and node.is_repeatable,
+                repeatable=repeats and node.is_repeatable,
             )
 
     def _follows(self, unit: Unit, index: int) -> tuple[int, ...]:
@@ -217,10 +222,12 @@ class _Builder:
         """The nodes that yield these points, with gaps. A branch is known within its table's stage."""
         gaps: dict[int, int] = {}
         for point in reads:
-            if (writer := self.writer.get(point)) is not None:
-                node = self.nodes[writer]
-                gap = isinstance(node, Unit) and point is not node.branch
-                gaps[writer] = max(gaps.get(writer, 0), int(gap))
+            if (writer := self.writer.get(point)) is None:
+                continue
+            if point.operands or point in self._branches:
+                gaps.setdefault(writer, 0)
+            else:
+                gaps[writer] = 1
         return dict(sorted(gaps.items()))
 
     def _source_order(self) -> dict[str, list[tuple[int, int]]]:

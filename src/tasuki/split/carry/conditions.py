@@ -7,6 +7,7 @@ others. Both ends run the same circuit on the same bits, so they always agree.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from operator import attrgetter
 from typing import Literal
 
 from tasuki.records import Record
@@ -31,7 +32,8 @@ class Condition(Record, frozen=True, eq=False):
 
 
 ALWAYS, NEVER = Condition(0, "all"), Condition(1, "any")
-_ZERO = frozenset({0})
+_ZERO, _NO_VALUES = frozenset({0}), frozenset[int]()
+_NUMBER = attrgetter("number")
 
 
 _Question = tuple[Term, frozenset[int], bool]
@@ -43,6 +45,10 @@ def _asking(term: Term, values: frozenset[int], *, among: bool) -> _Question:
     if term.ones != 1 or term.kind == "const" or values == _ZERO:
         return term, values, among
     return term, _ZERO if (0 in values) != (1 in values) else frozenset(), among != (1 in values)
+
+
+def _smallest_first(condition: Condition) -> tuple[int, int]:
+    return condition.size, -condition.number
 
 
 def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
@@ -57,7 +63,7 @@ def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
         if (gate := pending.pop()) not in found:
             found[gate] = None
             pending += gate.operands
-    return sorted(found, key=lambda gate: gate.number)
+    return sorted(found, key=_NUMBER)
 
 
 class Conditions:
@@ -72,6 +78,7 @@ class Conditions:
         self._deciders: Mapping[Term, Facts] = {}
         self._made: dict[object, Condition] = {}
         self._answers: dict[_Question, Condition] = {}
+        self._weakened: dict[Facts | tuple[Facts, ...], Condition] = {}
 
     def deciding_by(self, deciders: Mapping[Term, Facts]) -> "Conditions":
         """Return a maker of conditions that goes by these deciders, and shares the gates made so far.
@@ -89,24 +96,35 @@ class Conditions:
 
     def may_hold(self, facts: Facts) -> Condition:
         """Holds in every packet of which all the facts hold, and in as few others as can be told."""
-        implied = {lesser for fact in facts if self._is_parsed(fact) for lesser in fact.support - {fact}}
-        weakened = [self._may_be((fact, _ZERO, False)) for fact in in_order(facts - implied)]
-        return self._all_that_fit(weakened)
+        if (condition := self._weakened.get(facts)) is None:
+            parsed = [fact for fact in facts if fact.kind == "parsed" and self._is_stable(fact)]
+            asked = [
+                (f, _ZERO, False) for f in in_order(facts.difference(*[f.support - {f} for f in parsed]))
+            ]
+            known = self._answers.get
+            condition = self._all_that_fit([known(question) or self._may_be(question) for question in asked])
+            self._weakened[facts] = condition
+        return condition
 
     def _all_that_fit(self, conditions: Iterable[Condition]) -> Condition:
         """Joins the conditions, the smallest first, and leaves out those that take too many gates."""
         kept, size = [], 0
-        for condition in sorted(conditions, key=lambda condition: (condition.size, -condition.number)):
-            if condition is not ALWAYS and size + condition.size <= _MOST_GATES:
+        for condition in sorted([each for each in conditions if each is not ALWAYS], key=_smallest_first):
+            if size + condition.size <= _MOST_GATES:
                 kept.append(condition)
                 size += condition.size
         return self.all_of(kept)
 
     def one_may_hold(self, cases: Sequence[Facts]) -> Condition:
         """As `may_hold`, for packets of which all the facts of any one case hold."""
-        common = frozenset.intersection(*cases)
-        special = self.any_of([self.may_hold(facts - common) for facts in cases])
-        return self.all_of([self.may_hold(common), special if special.size <= _MOST_GATES else ALWAYS])
+        if (condition := self._weakened.get(cases := tuple(cases))) is None:
+            common = frozenset.intersection(*cases)
+            special = self.any_of([self.may_hold(facts - common) for facts in cases]) if cases[1:] else ALWAYS
+            condition = self.all_of(
+                [self.may_hold(common), special if special.size <= _MOST_GATES else ALWAYS]
+            )
+            self._weakened[cases] = condition
+        return condition
 
     def negation(self, condition: Condition) -> Condition:
         if condition in (ALWAYS, NEVER):
@@ -133,7 +151,7 @@ class Conditions:
                     pending.append((part, self._parts(part)))
                     break
             else:
-                answer = self._answer(question, [answers[part] for part in parts])
+                answer = self._answer(question, [*map(answers.__getitem__, parts)])
                 answers[question] = answer if answer.size <= _MOST_GATES else self._by_support(question)
                 pending.pop()
         return answers[asked]
@@ -182,7 +200,7 @@ class Conditions:
         """Tests those of the facts that the parser finds out, less the ones that others imply."""
         parsed = {fact for fact in facts if fact.kind == "parsed" and self._is_stable(fact)}
         implied = {lesser for fact in parsed for lesser in fact.support - {fact}}
-        return self.all_of(self.negation(self._test(fact, _ZERO)) for fact in in_order(parsed - implied))
+        return self.all_of([self.negation(self._test(fact, _ZERO)) for fact in in_order(parsed - implied)])
 
     def _test(self, subject: Term, values: frozenset[int]) -> Condition:
         if (test := self._made.get((subject, values))) is None:
@@ -201,21 +219,32 @@ class Conditions:
     ) -> Condition:
         parts: set[Condition] = set()
         for condition in conditions:
-            parts.update(condition.operands if condition.kind == kind else (condition,))
+            if condition is absorbing:
+                return absorbing
+            if condition.kind == kind:
+                parts.update(condition.operands)
+            else:
+                parts.add(condition)
         if len(parts) <= 1:
             return parts.pop() if parts else neutral
-        if absorbing in parts or any(part.kind == "not" and part.operands[0] in parts for part in parts):
-            return absorbing
-        # In "a and (a or b)" the second part says nothing, and so it is in "a or (a and b)".
-        needed = [part for part in parts if part.kind == "not" or parts.isdisjoint(part.operands)]
+        needed = []
+        for part in parts:
+            # In "a and (a or b)" the second part says nothing, and so it is in "a or (a and b)".
+            if parts.isdisjoint(part.operands):
+                needed.append(part)
+            elif part.kind == "not":
+                return absorbing
         if len(needed) <= 1:
             return needed[0] if needed else neutral
-        return self._gate(kind, tuple(sorted(needed, key=lambda part: part.number)))
+        needed.sort(key=_NUMBER)
+        return self._gate(kind, tuple(needed))
 
     def _gate(self, kind: Literal["not", "all", "any"], operands: tuple[Condition, ...]) -> Condition:
         if (gate := self._made.get((kind, operands))) is None:
-            size = sum(operand.size for operand in operands)
-            subjects = frozenset[Term]().union(*(operand.subjects for operand in operands))
-            gate = Condition(len(self._made) + 2, kind, operands, size=size, subjects=subjects)
+            size, subjects = 0, operands[-1].subjects
+            for operand in operands:
+                size += operand.size
+                subjects = subjects if operand.subjects <= subjects else subjects | operand.subjects
+            gate = Condition(len(self._made) + 2, kind, operands, None, _NO_VALUES, size, subjects)
             self._made[kind, operands] = gate
         return gate

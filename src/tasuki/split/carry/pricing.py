@@ -19,7 +19,7 @@ from tasuki.split.carry.points import Points
 from tasuki.split.carry.samples import Samples, as_set
 from tasuki.split.carry.slots import best_matched, free_bits
 from tasuki.split.carry.witness import Witness
-from tasuki.split.dataflow import Dataflow, Demand, Term, Use
+from tasuki.split.dataflow import Dataflow, Demand, Facts, Term, Use
 from tasuki.split.naming import unnumbered
 from tasuki.split.result import Pass
 
@@ -48,6 +48,7 @@ class Pricing:
                     self._wanted[term][reader] = use
         self._samples = Samples(flow, points.facts_about_headers)
         self._where = cache(self._samples.where)
+        self._where_decided = cache(self._where_decided_by)
         self._witnesses: list[Witness] = []
         self._always_sent: dict[Term, int] = defaultdict(int)
         self._never_free: dict[p4.Field, int] = defaultdict(int)
@@ -56,6 +57,7 @@ class Pricing:
         """Add these packets to the samples, with all that a link sent in them, needed or not."""
         self._samples.add([witness.packet for witness in witnesses])
         self._where.cache_clear()
+        self._where_decided.cache_clear()
         self._witnesses += witnesses
         frame = self._points.frame
         for witness, samples in zip(self._witnesses, self._samples.added, strict=True):
@@ -101,11 +103,15 @@ class Pricing:
 
     def _needed(self, use: Use) -> int:
         """A link cannot go by what tables decide after the value has been made."""
-        last_unit = use.term.origins.bit_length()
-        decided = frozenset(
-            [fact for fact in use.care & self._samples.settled if not fact.origins >> last_unit]
+        term = use.term
+        decided = self._where_decided(use.care, term.origins.bit_length())
+        return decided & self._where(term.support) | self._always_sent.get(term, 0)
+
+    def _where_decided_by(self, care: Facts, units: int) -> int:
+        """The samples in which those of the facts may hold that so many of the first units decide."""
+        return self._where(
+            frozenset([fact for fact in care & self._samples.settled if not fact.origins >> units])
         )
-        return self._where(decided) & self._where(use.term.support) | self._always_sent[use.term]
 
     def _point_values(self, coding: Coding) -> Iterator[search.Value]:
         point, wanted = coding.term, self._wanted[coding.term]
@@ -153,7 +159,14 @@ def _partition(wanted: Mapping[int, int]) -> dict[_Readers, int]:
         return {tuple(wanted): common} if (common := distinct.pop()) else {}
     parts: list[tuple[_Readers, int]] = [((), -1)]
     for reader, own in wanted.items():
-        divided = [((*readers, reader), shared) for readers, part in parts if (shared := part & own)]
-        others = ~own
-        parts = divided + [(readers, rest) for readers, part in parts if (rest := part & others)]
+        divided, left = [], []
+        for entry in parts:
+            readers, part = entry
+            if not (shared := part & own):
+                left.append(entry)
+                continue
+            divided.append(((*readers, reader), shared))
+            if shared != part:
+                left.append((readers, part ^ shared))
+        parts = divided + left
     return {readers: part for readers, part in parts if readers}

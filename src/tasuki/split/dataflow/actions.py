@@ -8,6 +8,7 @@ of the table, which stands for it from then on. So whatever outlives the table c
 from collections import ChainMap
 from collections.abc import Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field
+from itertools import repeat
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
@@ -52,16 +53,21 @@ class Results:
     stale: bool = False
 
     def get(self, of: p4.Field, write: int, ones: int) -> Term:
-        ones = self.ones[of, write] = self.ones.get((of, write), 0) | all_bits(ones.bit_length() or 1)
-        if (result := self.made.get((of, write))) is None:
-            result = self.made[of, write] = self.terms.leaf("result", ones, self.support)
-            result.origins, result.label, result.site = 1 << self.unit, str(of), self.site
-        self.stale |= result.ones != ones
+        place, ones = (of, write), (1 << (ones.bit_length() or 1)) - 1
+        if (result := self.made.get(place)) is None:
+            ones = self.ones[place] = self.ones.get(place, 0) | ones
+            result = self.made[place] = self.terms.leaf("result", ones, self.support)
+            result.origins, result.label, result.site = 1 << self.unit, ".".join(of), self.site
+        elif ones > result.ones:
+            self.ones[place] |= ones
+            self.stale = True
         return result
 
 
 class Fields:
     """The packet at one place in the control flow, for a packet of which `facts` hold."""
+
+    __slots__ = ("_parsed", "_written", "assumed_valid", "facts", "program", "terms")
 
     def __init__(
         self,
@@ -83,7 +89,8 @@ class Fields:
 
     def read(self, of: p4.Field) -> Term:
         """Of a header that comes and goes, this is right only where the header is valid."""
-        return assuming(self.before(of), self.facts)
+        term = self._written.get(of) or self.before(of)
+        return term if term.label else assuming(term, self.facts)
 
     def seen(self, of: p4.Field) -> Term:
         """What an expression finds in the field, whether or not its header is valid."""
@@ -101,20 +108,22 @@ class Fields:
     def _content(self, of: p4.Field, held: Term) -> Term:
         return self._parsed.content(held) if self.program.type_of(of).varbit else held
 
+    def _as_a_number(self, of: p4.Field, held: Term) -> Term:
+        term, kind = self._content(of, held), self.program.type_of(of)
+        return self.terms.apply("two_comp_mod", term, self.terms.const(kind.bits)) if kind.signed else term
+
     def evaluate(self, expression: p4.Expression, arguments: Sequence[Term] = ()) -> Term:
-        if isinstance(expression, p4.Field):
-            term, kind = self.seen(expression), self.program.type_of(expression)
-            if kind.varbit:
-                term = self._parsed.content(term)
-            return (
-                self.terms.apply("two_comp_mod", term, self.terms.const(kind.bits)) if kind.signed else term
-            )
-        if isinstance(expression, p4.Op):
-            operands = [self.evaluate(operand, arguments) for operand in expression.operands]
-            return self.terms.apply(expression.operator, *operands)
-        if isinstance(expression, p4.Const):
+        if type(expression) is p4.Op:
+            if len(parts := expression.operands) == 2:
+                first, second = self.evaluate(parts[0], arguments), self.evaluate(parts[1], arguments)
+                return self.terms.apply(expression.operator, first, second)
+            return self.terms.apply(expression.operator, *map(self.evaluate, parts, repeat(arguments)))
+        if type(expression) is p4.Field:
+            term = self.seen(expression)
+            return term if expression in self._parsed.plain_ones else self._as_a_number(expression, term)
+        if type(expression) is p4.Const:
             return self.terms.const(expression.value)
-        if isinstance(expression, p4.Param):
+        if type(expression) is p4.Param:
             return arguments[expression.index]
         raise UnsupportedError(f"{expression} has no meaning outside the parser")
 
@@ -137,8 +146,20 @@ class Fields:
 class ActionRun(Fields):
     """One run of one action: the fields that it changes, and the steps that remain of it."""
 
+    __slots__ = (
+        "_arguments",
+        "_ledger",
+        "_results",
+        "_settled",
+        "_sizes",
+        "_writes",
+        "changes",
+        "steps",
+        "written",
+    )
+
     def __init__(self, at: Fields, results: Results, ledger: Ledger, arguments: Sequence[Term]) -> None:
-        super().__init__(at.program, at.terms, at._parsed, at._written, at.facts)
+        Fields.__init__(self, at.program, at.terms, at._parsed, at._written, at.facts)
         self._results, self._ledger, self._arguments = results, ledger, arguments
         self._writes: dict[p4.Field, int] = {}
         self._settled: dict[Term, Term] = {}
@@ -148,8 +169,7 @@ class ActionRun(Fields):
         self.written: set[Term] = set()
 
     def read(self, of: p4.Field) -> Term:
-        term = self.changes.get(of)
-        return assuming(self.before(of), self.facts) if term is None else term
+        return self.changes.get(of) or Fields.read(self, of)
 
     def run(self, body: Iterable[p4.Statement]) -> None:
         for statement in body:
@@ -239,8 +259,8 @@ class ActionRun(Fields):
         return self.terms.mask(value, all_bits(kind.bits))
 
     def _result(self, target: p4.Field, ones: int) -> Term:
-        self._writes[target] = self._writes.get(target, 0) + 1
-        result = self._results.get(target, self._writes[target], ones)
+        write = self._writes[target] = self._writes.get(target, 0) + 1
+        result = self._results.get(target, write, ones)
         self.written.add(result)
         return result
 

@@ -5,6 +5,7 @@ branch is the nodes that every packet passes on the branch's longest arm. `contr
 """
 
 from collections.abc import Callable, Sequence
+from operator import is_
 
 from tasuki import p4
 
@@ -20,7 +21,8 @@ class Branches:
 
     def __init__(self, pipeline: p4.Pipeline) -> None:
         self._arrange(list(p4.in_program_order(pipeline.start, pipeline.nodes).values()))
-        self._arrange(self._with_long_arms_last())
+        if not all(map(is_, reordered := self._with_long_arms_last(), self.nodes)):
+            self._arrange(reordered)
         forks = (fork for fork in range(len(self.nodes)) if self.dominator[self.rejoin[fork]] == fork)
         self.trunks = [trunk for fork in forks if (trunk := self._trunk(fork))]
 
@@ -66,6 +68,8 @@ class Branches:
                 return (tables_from[arm] & ~tables_from[self.rejoin[fork]]).bit_count()
 
             following = [i for i in self.successors[fork] if i < len(self.nodes)]
+            if len(following) < 2:
+                return following
             return sorted(following, key=lambda arm: tables_in(arm) * (tables_in(arm) >= _LEAST_LONG_TABLES))
 
         finished: dict[int, None] = {}
@@ -106,6 +110,8 @@ def _is_keyed(node: p4.Node) -> bool:
 
 def _common(nodes: Sequence[int], parent: Sequence[int], farther: Callable[[set[int]], int]) -> int:
     """The nearest common ancestor, in a tree in which `farther` picks a node that is no one's ancestor."""
+    if len(nodes) == 1:
+        return nodes[0]
     front = set(nodes)
     while len(front) > 1:
         node = farther(front)

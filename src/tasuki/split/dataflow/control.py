@@ -10,8 +10,6 @@ from dataclasses import dataclass
 from itertools import chain, compress, filterfalse, repeat
 from operator import is_not
 
-from msgspec.structs import replace
-
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger
 from tasuki.split.dataflow.branches import Branches
@@ -114,9 +112,11 @@ class _Walk:
             if not (node.direct_counter or node.direct_meter or p4.arrays(node)):
                 # It need not wait to hear of an exit, since nobody will then use what it yields.
                 guard = reached
-            applied = apply_table(node, at, self._lowering.ledger, number=len(units), guard=guard)
+            applied = apply_table(
+                node, at, self._lowering.ledger, number=len(units), guard=guard, in_egress=self._in_egress
+            )
             if applied.unit:
-                units.append(replace(applied.unit, in_egress=self._in_egress))
+                units.append(applied.unit)
             branches, written = applied.branches, dict(written)
             for target, value in applied.changes.items():
                 if not self._exits_drop or _outlasts_a_drop(target):
@@ -138,6 +138,8 @@ class _Walk:
 
     def _joined(self, node: int) -> Written:
         """What the packets that reach the node have in their fields."""
+        if len(sources := self._graph.predecessors[node]) == 1:
+            return self._after[sources[0]]
         dominator = self._graph.dominator[node]
         arriving = self._arriving(node, dominator)
         first, *others = arriving.values()
@@ -184,6 +186,8 @@ class _Walk:
 
     def _named(self, term: Term, field: p4.Field, site: str) -> Term:
         """The term as a version of the field, or of what that remembers."""
+        if term.label:
+            return term
         own = self._lowering.parsed.remembering.get(field, field)
         if own.header.startswith("$"):
             return self._named_part(term, field, site)
@@ -207,10 +211,10 @@ class _Walk:
         only where the header is valid, and what it remembers only where it is not.
         """
         terms, parsed = self._terms, self._lowering.parsed
-        at = self._lowering.fields(written, NO_FACTS)
-        for header in (field.header for field in changed if field.name == p4.VALID):
-            if (valid := written[p4.valid(header)]).kind == "const":
+        for header, name in changed:
+            if name != p4.VALID or (valid := written[p4.valid(header)]).kind == "const":
                 continue
+            at = self._lowering.fields(written, NO_FACTS)
             self._lowering.validities[valid] = None
             for field in self._lowering.program.headers[header].all_fields():
                 if field in parsed.shown:
@@ -269,7 +273,7 @@ def _adopting(own: Written, committed: Written, changed: Iterable[p4.Field], rea
 
 
 def _drops_if_it_exits(action: p4.Action, program: p4.Program) -> bool:
-    if not any(isinstance(statement, p4.Exit) for statement in p4.flatten(action.body)):
+    if p4.Exit not in map(type, action.footprint.others):
         return True
     verdicts = [statement for statement in action.body if p4.EGRESS_SPEC in p4.writes(statement, program)]
     return verdicts[-1:] in ([p4.Drop()], [p4.Assign(p4.EGRESS_SPEC, p4.Const(p4.DROP_PORT))])

@@ -51,27 +51,33 @@ class Demand:
 
     def add(self, uses: Iterable[Use]) -> None:
         for use in uses:
-            self._want(use.term, use.bits, use.care)
+            self.want(use.term, use.bits, use.care)
 
     def settle(self, down_to: int = 0) -> None:
         """Makes `uses` complete for the terms whose index is `down_to` or more."""
-        pending, want = self._pending, self._want
+        pending, want = self._pending, self.want
         while pending and -pending[0] >= down_to:
             _want_operands(self.uses[self._queued.pop(-heapq.heappop(pending))], want)
 
-    def _want(self, term: Term, bits: int, care: Facts) -> None:
+    def want(self, term: Term, bits: int, care: Facts) -> None:
+        """Add one use."""
         if term.kind == "const" or not (bits := bits & term.ones):
             return
-        if self._within is not None and term not in self._within:
-            return
-        if (old := self.uses.get(term)) is not None:
+        if (old := self.uses.get(term)) is None:
+            if self._within is not None and term not in self._within:
+                return
+        else:
             if term in self._cares:
                 self._cares[term][care] = None
-            else:
+            elif care is not old.care:
                 self._cares[term] = {old.care: None, care: None}
-            if bits | old.bits == old.bits and old.care <= care:
+            if not (care is old.care or old.care <= care):
+                care &= old.care
+            elif bits | old.bits == old.bits:
                 return
-            bits, care = bits | old.bits, care & old.care
+            else:
+                care = old.care
+            bits |= old.bits
         self.uses[term] = Use(term, bits, care)
         if term.operands and term.index not in self._queued and not (self._stops_at and self._stops_at(term)):
             self._queued[term.index] = term

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from functools import cached_property
 from typing import NamedTuple
 
 from tasuki import p4
@@ -10,6 +9,10 @@ from tasuki.records import Record
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms
 from tasuki.split.parsing import ParserFacts, WireFormat
+
+_ARRAY_USES = frozenset({p4.ReadRegister, p4.WriteRegister, p4.Count, p4.Meter})
+_EFFECTS = _ARRAY_USES | {p4.Learn, p4.Truncate}
+_UNREPEATABLE = _ARRAY_USES | {p4.Random}
 
 
 class Use(Record, frozen=True):
@@ -51,7 +54,7 @@ class Step(Record, frozen=True):
     otherwise: tuple["Step", ...] = ()
 
 
-class Unit(Record, frozen=True, dict=True):
+class Unit(Record, frozen=True):
     """A table that runs where `guard` holds, and writes nothing but its own results, which start as 0.
 
     `bodies` replace its actions' bodies. `branch` is a result that is set on the way out of the table:
@@ -72,31 +75,38 @@ class Unit(Record, frozen=True, dict=True):
     meter: tuple[Term, Term] | None = None
     uses: tuple[Use, ...] = ()
 
-    @cached_property
+    @property
     def steps(self) -> list[Step]:
         steps = [step for body in self.bodies.values() for step in body]
         for step in steps:  # The list grows as it is read.
             steps += step.then + step.otherwise
         return steps
 
-    @cached_property
+    def _statements_but_assignments(self) -> list[p4.Statement]:
+        for body in self.bodies.values():
+            for first in body:
+                if type(first.statement) is not p4.Assign:
+                    return [step.statement for step in self.steps if type(step.statement) is not p4.Assign]
+        return []
+
+    @property
     def arrays(self) -> list[str]:
-        return sorted({array for step in self.steps if (array := getattr(step.statement, "array", None))})
+        statements = self._statements_but_assignments()
+        return sorted({array for each in statements if (array := getattr(each, "array", None))})
 
     @property
     def has_effects(self) -> bool:
         """Whether it changes anything but its results."""
-        counts = self.table.direct_counter or self.table.direct_meter
-        learns = any(isinstance(step.statement, p4.Learn) for step in self.steps)
-        return bool(counts or learns or self.arrays or self.truncates or self.table.fans_out)
+        if self.table.direct_counter or self.table.direct_meter or self.table.fans_out:
+            return True
+        return not _EFFECTS.isdisjoint(map(type, self._statements_but_assignments()))
 
     @property
     def is_repeatable(self) -> bool:
         """Whether a second copy, without the direct counter, would yield the same and do nothing else."""
-        varies = self.samples or any(isinstance(step.statement, p4.Random) for step in self.steps)
-        return bool(self.results) and not (
-            varies or self.arrays or self.table.direct_meter or self.table.fans_out
-        )
+        if not self.results or self.table.direct_meter or self.table.fans_out or self.samples:
+            return False
+        return _UNREPEATABLE.isdisjoint(map(type, self._statements_but_assignments()))
 
     @property
     def minds_copies(self) -> bool:
@@ -120,7 +130,7 @@ class Unit(Record, frozen=True, dict=True):
     @property
     def samples(self) -> bool:
         """Whether it reads a clock or a queue."""
-        return any(use.term.kind == "local" for use in self.uses)
+        return "local" in [use.term.kind for use in self.uses]
 
     @property
     def truncates(self) -> bool:

@@ -18,14 +18,22 @@ class Parsed(dict[p4.Field, Term]):
     in `shown`, is right where the header is valid. Where it is not, an expression finds what the pseudo-field
     in `remembered` holds. So the two can cross a cut in different packets, and most never need the second.
     For a wide field, the fact in `marks` holds wherever what it remembers may be other than 0.
+    `plain_ones` has all the bits of each field that is not a varbit, signed or saturating.
     """
 
     def __init__(self, program: p4.Program, wire: WireFormat, facts: ParserFacts, terms: Terms) -> None:
         self._program, self._wire, self._facts, self._terms = program, wire, facts, terms
         intrinsics = map(program.intrinsic, (p4.PARSER_ERROR, p4.CHECKSUM_ERROR, p4.ARRIVAL_TIME))
         self._set = facts.written | {p4.INGRESS_PORT, p4.PACKET_LENGTH, *filter(None, intrinsics)}
-        fields = (field for header in program.headers.values() for field in header.all_fields()[:-1])
-        varbits = (field for field in fields if program.type_of(field).varbit)
+        self.plain_ones: dict[p4.Field, int] = {}
+        varbits = []
+        for name, declared in program.headers.items():
+            self.plain_ones[p4.valid(name)] = 1
+            for field, kind in zip(declared.all_fields(), declared.fields.values(), strict=False):
+                if kind.varbit:
+                    varbits.append(field)
+                elif not (kind.signed or kind.saturating):
+                    self.plain_ones[field] = (1 << kind.bits) - 1
         self.varbits = sorted(f for f in varbits if f.header in wire.extracted | wire.edited)
         self.shown = _fields_that_come_and_go(program, wire)
         self.remembered = {
@@ -66,7 +74,7 @@ class Parsed(dict[p4.Field, Term]):
         """What the controls find in the field, before they have written it."""
         if field in self._constants:
             return self._constants[field]
-        if not self._program.type_of(field).varbit:
+        if field in self.plain_ones or not self._program.type_of(field).varbit:
             return self[field]
         return self._terms.const(2 * self.varbits.index(field) + 2 if field in self.varbits else 0)
 

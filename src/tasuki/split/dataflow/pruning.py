@@ -1,6 +1,7 @@
 """Removes the work whose results nobody reads, and notes what each unit then reads."""
 
 from collections.abc import Iterable, Sequence
+from itertools import repeat
 
 from msgspec.structs import replace
 
@@ -25,26 +26,31 @@ def prune(units: Sequence[Unit], departure: Departure, terms: Terms) -> tuple[Un
     return tuple(reversed(kept))
 
 
+def _with_headers(care: Facts, facts: Facts) -> Facts:
+    """Add those of the facts that are about the headers which a packet came with."""
+    return care if facts <= care else care | validity_facts(facts)
+
+
 class _Pruner:
     def __init__(self, unit: Unit, demand: Demand) -> None:
         self._unit, self._demand = unit, demand
-        self._first = min((result.index for result in unit.results), default=None)
+        self._first = min([result.index for result in unit.results], default=None)
         self._uses: list[Use] = []
 
     def unit(self) -> Unit:
         unit, care = self._unit, self._unit.guard.support
         self._note([])
         bodies = {name: self._steps(body, care) for name, body in unit.bodies.items()}
-        results = tuple(result for result in unit.results if self._demand.bits(result))
+        results = tuple(filter(self._demand.uses.__contains__, unit.results))
         pruned = replace(unit, bodies=bodies, results=results)
         if unit.branch not in results:
             pruned = replace(pruned, branch=None, branch_codes=None)
         if results or pruned.has_effects:
-            masks = (UNBOUNDED if key.mask is None else key.mask for key in unit.table.keys)
+            masks = [UNBOUNDED if key.mask is None else key.mask for key in unit.table.keys]
             wanted_in = NO_FACTS if pruned.has_effects else self._headers_needed_for(results)
-            care |= wanted_in
+            care = _with_headers(care, wanted_in)
             self._note([Use(unit.guard, care=wanted_in)])
-            self._note(Use(key, mask, care) for key, mask in zip(unit.keys, masks, strict=True))
+            self._note(map(Use, unit.keys, masks, repeat(care)))
             if unit.selector:
                 self._note(unit.selector.uses(care))
             if unit.meter:
@@ -56,31 +62,34 @@ class _Pruner:
 
         So their inputs need not cross in such a packet, whether or not the author tested for the header.
         """
-        return validity_facts(frozenset.intersection(*(self._demand.uses[r].care for r in results)))
+        return validity_facts(frozenset.intersection(*[self._demand.uses[r].care for r in results]))
 
     def _note(self, uses: Iterable[Use]) -> None:
-        uses = [use for use in uses if use.term.kind != "const"]
-        self._uses += uses
-        self._demand.add(uses)
+        for use in uses:
+            if use.term.kind != "const":
+                self._uses.append(use)
+                self._demand.want(use.term, use.bits, use.care)
         if self._first is not None:
             self._demand.settle(down_to=self._first)
 
     def _steps(self, steps: Sequence[Step], care: Facts) -> tuple[Step, ...]:
         kept = []
         for step in reversed(steps):
-            wanted = self._demand.bits(step.target) if step.target else 0
+            use = self._demand.uses.get(step.target) if step.target else None
+            if type(step.statement) is p4.Assign:
+                if use:
+                    self._note([Use(step.operands[0], use.bits, _with_headers(care, use.care))])
+                    kept.append(step)
+                continue
             if isinstance(step.statement, p4.If):
                 arms = self._steps(step.then, care), self._steps(step.otherwise, care)
                 if not any(arms):
                     continue
                 step = replace(step, then=arms[0], otherwise=arms[1])
-            elif not wanted and isinstance(step.statement, (p4.Assign, p4.Hash, p4.Random)):
+            elif not use and isinstance(step.statement, (p4.Hash, p4.Random)):
                 continue
-            bits = wanted if isinstance(step.statement, p4.Assign) else UNBOUNDED
-            own_care = care
-            if step.target and isinstance(step.statement, (p4.Assign, p4.Hash)):
-                own_care |= validity_facts(self._demand.uses[step.target].care)
-            self._note([Use(operand, bits, own_care) for operand in step.operands])
+            own_care = _with_headers(care, use.care) if use and isinstance(step.statement, p4.Hash) else care
+            self._note([Use(operand, UNBOUNDED, own_care) for operand in step.operands])
             if step.digest:
                 self._note(step.digest.uses(own_care))
             kept.append(step)

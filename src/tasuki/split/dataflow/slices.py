@@ -66,7 +66,14 @@ def _inner_terms(term: Term, mask: int) -> tuple[Term, ...]:
 def _masks_of_parts(program: p4.Program) -> dict[tuple[str, int], list[int]]:
     """To write a slice is to keep the field's other bits, by a mask."""
     kept: dict[tuple[str, int], set[int]] = defaultdict(set)
-    for statement in (each for node in program.nodes() for each in p4.statements_in(node)):
+    wide = {
+        p4.Field(header.name, name)
+        for header in program.headers.values()
+        for name, kind in header.fields.items()
+        if kind.bits >= _LEAST_SLICED_BITS
+    }
+    footprints = (each for node in program.nodes() for each in p4.footprints(node)) if wide else ()
+    for statement in (each for code in footprints if wide & code.writes for each in code.statements):
         if (
             isinstance(statement, p4.Assign)
             and (bits := program.bits(statement.target)) >= _LEAST_SLICED_BITS

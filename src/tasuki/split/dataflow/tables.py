@@ -1,7 +1,6 @@
 """Turns one table into a unit, and into the terms that it leaves in fields."""
 
 from collections.abc import Mapping
-from dataclasses import replace
 
 from msgspec import structs
 
@@ -25,14 +24,16 @@ class Applied(Record, frozen=True):
     branches: tuple[tuple[Term, str | None], ...]
 
 
-def apply_table(table: p4.Table, at: Fields, ledger: Ledger, *, number: int, guard: Term) -> Applied:
+def apply_table(
+    table: p4.Table, at: Fields, ledger: Ledger, *, number: int, guard: Term, in_egress: bool
+) -> Applied:
     """Runs the actions again until no result has had to widen. Widths only grow, so that ends."""
     ones: dict[tuple[p4.Field, int], int] = {}
     while True:
         results = Results(at.terms, number, table.name, guard.support, ones)
         applying = _Applying(table, at, ledger, results)
         if not results.stale:
-            return applying.finish(guard)
+            return applying.finish(guard, in_egress)
 
 
 class _Applying:
@@ -43,7 +44,7 @@ class _Applying:
         arguments = None
         if not table.keys and table.default and table.const_default and not p4.arrays(table):
             arguments = [at.terms.const(value) for value in table.default.arguments]
-            table = replace(table, actions=(table.action(table.default.action),))
+            table = structs.replace(table, actions=(table.action(table.default.action),))
         self._table = table
         self._meter: tuple[Term, Term] | None = None
         if table.direct_meter:
@@ -69,7 +70,7 @@ class _Applying:
             for i, parameter in enumerate(action.parameters)
         ]
 
-    def finish(self, guard: Term) -> Applied:
+    def finish(self, guard: Term, in_egress: bool) -> Applied:
         table, terms = self._table, self._terms
         outcomes, codes = self._outcomes()
         outcome = self._new_result("action", len(outcomes) - 1) if len(outcomes) > 1 else None
@@ -95,8 +96,19 @@ class _Applying:
             return Applied(None, changes, tuple(branches))
         keys = tuple(map(self._at.key, table.keys))
         selector = self._at.digest(table.selector, self._ledger) if table.selector else None
-        unit = Unit(self._results.unit, table, False, guard, bodies, results, keys, selector)
-        unit = structs.replace(unit, branch=branch, branch_codes=branch_codes, meter=self._meter)
+        unit = Unit(
+            self._results.unit,
+            table,
+            in_egress,
+            guard,
+            bodies,
+            results,
+            keys,
+            selector,
+            branch,
+            branch_codes,
+            self._meter,
+        )
         return Applied(unit, changes, tuple(branches))
 
     def _new_result(self, name: str, ones: int) -> Term:
@@ -105,8 +117,9 @@ class _Applying:
     def _outcomes(self) -> tuple[list[_Outcome], dict[str | None, int]]:
         """Number 0 is for doing nothing, if any action does, because a table that did not run yields 0."""
         found: dict[str | None, _Outcome] = {}
+        read = self._at.read
         for name, run in self._runs.items():
-            changed = frozenset((f, term) for f, term in run.changes.items() if term is not self._at.read(f))
+            changed = frozenset([item for item in run.changes.items() if item[1] is not read(item[0])])
             found[name] = (changed, self._table.next_after(name, hit=False))
         outcomes = list(dict.fromkeys(found.values()))
         if self._table.default:
@@ -121,9 +134,11 @@ class _Applying:
 
     def _changes(self, outcome: Term | None, outcomes: list[_Outcome]) -> dict[p4.Field, Term]:
         changed = [dict(items) for items, _ in outcomes]
-        targets = dict.fromkeys(f for run in self._runs.values() for f in run.changes)
+        targets: dict[p4.Field, Term] = {}
+        for run in self._runs.values():
+            targets.update(run.changes)
         changes = {}
-        for target in (f for f in targets if any(f in some for some in changed)):
+        for target in filter(set().union(*changed).__contains__, targets):
             old = self._at.read(target)
             codes_by_value: dict[Term, list[int]] = {}
             for code, some in enumerate(changed):

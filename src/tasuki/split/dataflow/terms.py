@@ -4,11 +4,11 @@ A term never changes, so it can be computed wherever its operands are at hand, a
 That is what frees tables from the source's order, and lets a cut carry a value's inputs in its place.
 """
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Set
 from operator import attrgetter
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from tasuki import p4
 from tasuki.p4.limits import MAX_FIELD_BITS
@@ -19,9 +19,11 @@ Facts = frozenset["Term"]
 
 NO_FACTS: Facts = frozenset()
 UNBOUNDED = -1
-_INDEX, _RIVALS = attrgetter("index"), attrgetter("rivals")
+_INDEX = attrgetter("index")
 _MOST_CHOICES = 64
 _LARGEST_PLAIN_SHIFT = 1 << 12
+_ARITHMETIC = frozenset({"+", "-", "&", "|", "^"})
+_GLUE = p4.GLUE_OPERATORS | {"among"}
 _TESTS = p4.COMPARISONS | p4.CONNECTIVES | {"among"}
 
 
@@ -46,17 +48,17 @@ class Term(Struct, eq=False):
     kind: Kind
     ones: int
     operands: tuple["Term", ...] = ()
-    value: int = 0
-    values: frozenset[int] = frozenset()
-    source: p4.Field | None = None
     support: Facts = NO_FACTS
-    rivals: set["Term"] = field(default_factory=set)
-    follows: tuple["Term", ...] = ()
-    choices: frozenset[int] | None = None
     origins: int = 0
     has_params: bool = False
     glue: bool = True
     portable: bool = True
+    value: int = 0
+    values: frozenset[int] = frozenset()
+    source: p4.Field | None = None
+    rivals: Set["Term"] = NO_FACTS
+    follows: tuple["Term", ...] = ()
+    choices: frozenset[int] | None = None
     opposite: "Term | None" = None
     label: str = ""
     site: str = ""
@@ -91,7 +93,10 @@ def clash(some: Facts, others: Facts) -> bool:
     """Whether no packet satisfies both."""
     if len(some) > len(others):  # Rivalry is mutual.
         some, others = others, some
-    return not all(map(others.isdisjoint, map(_RIVALS, some)))
+    for fact in some:  # noqa: SIM110 (a generator takes twice as long)
+        if not others.isdisjoint(fact.rivals):
+            return True
+    return False
 
 
 def assuming(term: Term, facts: Facts) -> Term:
@@ -112,7 +117,9 @@ def assuming(term: Term, facts: Facts) -> Term:
 
 
 def implied(fact: Term, facts: Facts) -> bool:
-    pending = [fact]
+    if fact in facts or fact.kind != "and":
+        return fact in facts
+    pending = [*fact.operands]
     while pending:
         if (part := pending.pop()) not in facts:
             if part.kind != "and":
@@ -132,7 +139,7 @@ class Terms:
 
     def leaf(self, kind: Kind, ones: int, support: Facts = NO_FACTS) -> Term:
         """A new term, unlike any other."""
-        term = Term(self.count, kind, ones, support=support)
+        term = Term(self.count, kind, ones, (), support)
         self.count += 1
         if ones == 1 and kind != "const":
             term.support |= {term}
@@ -152,6 +159,11 @@ class Terms:
 
     def apply(self, operator: p4.Operator, *operands: Term) -> Term:
         first, last = operands[0], operands[-1]
+        if operator in _ARITHMETIC and first.kind != "const":
+            if last.kind != "const":
+                return self._make(operator, operands)
+            if operator == "&":
+                return self.mask(first, last.value)
         if first.kind == "const" and all(operand.kind == "const" for operand in operands):
             value = p4.apply_operator(operator, *(operand.value for operand in operands))
             # A segment could not be loaded with a constant that is wider than any field.
@@ -195,7 +207,7 @@ class Terms:
         return self.negate(self.among(term, [0]))
 
     def among(self, term: Term, wanted: Iterable[int]) -> Term:
-        values = frozenset(v for v in wanted if v & term.ones == v and v in (term.choices or (v,)))
+        values = frozenset([v for v in wanted if v & term.ones == v and v in (term.choices or (v,))])
         if not values or values == term.choices or (term.ones == 1 and len(values) == 2):
             return self.const(bool(values))
         if term.ones == 1 and term.portable:
@@ -230,7 +242,7 @@ class Terms:
         return fact.opposite
 
     def both(self, first: Term, second: Term) -> Term:
-        if self.false in (first, second) or clash(first.support, second.support):
+        if first is self.false or second is self.false or clash(first.support, second.support):
             return self.false
         if first is self.true or implied(first, second.support):
             return second
@@ -239,7 +251,7 @@ class Terms:
         return self._make("and", (first, second))
 
     def either(self, first: Term, second: Term) -> Term:
-        if self.true in (first, second) or first is second.opposite:
+        if first is self.true or second is self.true or first is second.opposite:
             return self.true
         if first is self.false or second in first.support:
             return second
@@ -281,23 +293,30 @@ class Terms:
         return term
 
     def _new(self, kind: Kind, operands: tuple[Term, ...]) -> Term:
-        term = self.leaf(kind, _ones(kind, operands), _support(kind, operands))
-        origins, has_params, glue = 0, False, kind == "among" or kind in p4.GLUE_OPERATORS
+        ones = _ones(kind, operands)
+        origins, has_params, glue = 0, False, kind in _GLUE and ones != UNBOUNDED
         for operand in operands:
             origins |= operand.origins
             has_params = has_params or operand.has_params
             glue = glue and operand.portable
-        term.operands, term.origins, term.has_params = operands, origins, has_params
-        term.glue = glue and term.ones != UNBOUNDED
-        term.portable = term.glue or (kind in _TESTS and not has_params)
+        portable = glue or (kind in _TESTS and not has_params)
+        term = Term(
+            self.count, kind, ones, operands, _support(kind, operands), origins, has_params, glue, portable
+        )
+        self.count += 1
+        if ones == 1:
+            term.support |= {term}
         if kind == "?" and (some := operands[1].choices) and (others := operands[2].choices):
             term.choices = some | others if len(some | others) <= _MOST_CHOICES else None
         return term
 
 
 def make_rivals(fact: Term, other: Term) -> None:
-    fact.rivals.add(other)
-    other.rivals.add(fact)
+    for one, rival in ((fact, other), (other, fact)):
+        if isinstance(one.rivals, set):
+            one.rivals.add(rival)
+        else:
+            one.rivals = {rival}
 
 
 def _by_ranges(comparison: p4.Operator, first: Term, last: Term) -> int | None:
@@ -339,12 +358,13 @@ def _ones(kind: Kind, operands: tuple[Term, ...]) -> int:
 
 
 def _support(kind: Kind, operands: tuple[Term, ...]) -> Facts:
+    first, last = operands[0].support, operands[-1].support
     if kind in ("and", "&", "*"):
-        return operands[0].support | operands[1].support
+        return first | last if last else first
     if kind in ("or", "|", "^", "+"):
-        return operands[0].support & operands[1].support
+        return first & last if first and last else NO_FACTS
     if kind in ("<<", ">>"):
-        return operands[0].support
+        return first
     if kind == "?":
         fact, then, otherwise = operands
         where_then = fact.support | then.support

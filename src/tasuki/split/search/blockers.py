@@ -43,7 +43,7 @@ def _plainly_fits(unit: Unit, model: SwitchModel) -> bool:
 
 def too_many_segments(graph: Graph, max_segments: int, found: int | None = None) -> list[Reason]:
     """What the whole program needs beyond `max_segments` switches. `found` is the fewest found."""
-    needs = graph.needs(range(len(graph.units)))
+    needs = graph.whole_needs
     reasons = list(_shortages(needs, graph.model, max_segments, "The program"))
     if found and not reasons:
         message = f"The shortest split found has {found} segments, and a route has room for {max_segments}."

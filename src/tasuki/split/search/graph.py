@@ -47,6 +47,7 @@ class Graph:
         self.model = model
         self.units = problem.units
         self._fits: dict[tuple[int, ...], bool] = {}
+        self._fingerprints: dict[tuple[int, ...], int] = {}
 
     def repriced(self, problem: Problem) -> "Graph":
         """Return the same graph with the values and classes of another problem, which has the same units."""
@@ -119,28 +120,42 @@ class Graph:
     def needs(self, units: Iterable[int]) -> Needs:
         """Of a segment that runs these units."""
         waits: dict[int, tuple[int, int]] = {}
+        staged: dict[int, tuple[int, int]] = {}
         for index in sorted(units):
-            sets = [0, 0]
+            later_than = not_before = 0
             for earlier, gap in self.units[index].after:
-                if earlier in waits and self.units[earlier].staged:
-                    sets[1 - gap] |= 1 << earlier
-                elif earlier in waits:
-                    sets = [sets[0] | waits[earlier][0], sets[1] | waits[earlier][1]]
-            waits[index] = (sets[0], sets[1])
-        after = without_implied_gaps(
-            {index: sets for index, sets in waits.items() if self.units[index].staged}
-        )
+                if earlier not in waits:
+                    continue
+                if earlier not in staged:
+                    later_than |= waits[earlier][0]
+                    not_before |= waits[earlier][1]
+                elif gap:
+                    later_than |= 1 << earlier
+                else:
+                    not_before |= 1 << earlier
+            waits[index] = later_than, not_before
+            if self.units[index].staged:
+                staged[index] = waits[index]
+        after = without_implied_gaps(staged)
         position = {index: number for number, index in enumerate(after)}
         tables = tuple(
-            TableNeed(u.name, u.sram_blocks, u.tcam_blocks, tuple((position[a], gap) for a, gap in edges))
+            TableNeed(u.name, u.sram_blocks, u.tcam_blocks, tuple([(position[a], gap) for a, gap in edges]))
             for u, edges in ((self.units[index], edges) for index, edges in after.items())
         )
         arrays = {array.name: array for index in waits for array in self.units[index].arrays}
         return Needs(tables, tuple(arrays[name] for name in sorted(arrays)))
 
+    @cached_property
+    def whole_needs(self) -> Needs:
+        """Of a segment that runs every unit."""
+        return self.needs(range(len(self.units)))
+
     def fingerprint(self, units: Iterable[int]) -> int:
         """Hash all that decides whether these units pack into a switch."""
-        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((self.needs(units), self.model)))
+        if (key := tuple(sorted(units))) not in self._fingerprints:
+            encoded = msgspec.msgpack.encode((self.needs(key), self.model))
+            self._fingerprints[key] = xxhash.xxh3_64_intdigest(encoded)
+        return self._fingerprints[key]
 
     def fits(self, units: Iterable[int], *, thorough: bool = False, packed: Collection[int] = ()) -> bool:
         """Say whether these units are found to pack into a switch. The first answer for them is final.
@@ -164,7 +179,7 @@ class Graph:
         )
 
     def least_segments(self) -> int:
-        needs, model = self.needs(range(len(self.units))), self.model
+        needs, model = self.whole_needs, self.model
         sram = sum(t.sram_blocks for t in needs.tables) + sum(a.sram_blocks for a in needs.arrays)
         amounts = (
             (sram, model.sram_blocks_per_stage),
