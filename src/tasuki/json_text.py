@@ -8,9 +8,12 @@ import json
 import reprlib
 from typing import Any, NoReturn
 
+import msgspec
+
 from tasuki.errors import InputError
 
 _LARGEST_EXACT_FLOAT = 1 << 53
+_MOST_BYTES_DECODED = 2 << 20
 
 
 def as_utf8(data: bytes) -> bytes:
@@ -43,15 +46,26 @@ def parse_json(text: bytes, what: str) -> Any:
 
 
 def reject_repeated_keys(text: bytes, what: str) -> None:
-    """Check JSON that another parser is to read, and that will report any other fault. No object is kept."""
+    """Check JSON that another parser is to read, and that will report any other fault."""
 
     def check(pairs: list[tuple[str, Any]]) -> object:
         if len(dict(pairs)) < len(pairs):
             _refuse_repeat(pairs, what)
         return ...
 
-    with contextlib.suppress(ValueError, RecursionError):
-        json.loads(text, object_pairs_hook=check)
+    if not _surely_repeats_no_key(text):
+        with contextlib.suppress(ValueError, RecursionError):
+            json.loads(text, object_pairs_hook=check)
+
+
+def _surely_repeats_no_key(text: bytes) -> bool:
+    """A parser drops a repeated key, and with it a colon. Only an escape could make up for that one."""
+    if len(text) > _MOST_BYTES_DECODED or b"\\u003" in text:
+        return False
+    try:
+        return msgspec.json.encode(msgspec.json.decode(text)).count(b":") == text.count(b":")
+    except (ValueError, RecursionError):
+        return False
 
 
 def _refuse_repeat(pairs: list[tuple[str, Any]], what: str) -> None:

@@ -20,7 +20,7 @@ from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
 from tasuki.split import split as search_for_split
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
-from tasuki.split.packaging import compiled_split, plain_split
+from tasuki.split.packaging import Writer, plain_split
 from tasuki.split.plain import PlainSplitter
 from tasuki.workload import RMT
 from tests.support.programs.drawing import MOST_PASSES
@@ -91,7 +91,7 @@ def split_at_random(program: p4.Program, random: Random, passes: Collection[Pass
 
 def compile_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
     abstraction = abstract(lower(program), passes)
-    return compiled_split(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random)))
+    return Writer(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random))).whole()
 
 
 def split_plainly_at_random(program: p4.Program, random: Random) -> Split:

@@ -9,6 +9,7 @@ import re
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache
 from typing import Any
 
 from msgspec import structs
@@ -23,6 +24,7 @@ _SCALARS = "scalars"
 _LOCAL = re.compile(r"scalars\.(tmp|[^.]+_\d+)")
 
 
+@lru_cache(1 << 12)
 def unnumbered(label: str) -> str:
     """Return the name of a field or a conditional without the number that p4c has given it."""
     return found[1] if label[-1:].isdigit() and (found := _NUMBERED.fullmatch(label)) else label

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 
 from tasuki import p4
 from tasuki.fabric import needs_of
@@ -15,19 +15,29 @@ from tasuki.split.report import carried_values
 from tasuki.split.result import CarriedValue, RegisterShape, Segment, Split
 
 
-def compiled_split(abstraction: Abstraction, parts: Sequence[Part]) -> Split:
-    segments = []
-    for k, part in enumerate(parts):
-        program = segment_program(abstraction.flow, part)
-        if part.outgoing:
-            segments.append(
-                segment_of(program, carried_values(abstraction, parts[k + 1 :]), part.outgoing.bytes)
-            )
-        else:
-            segments.append(segment_of(program))
-    flow = abstraction.flow
-    limit_bytes = frame_limit_bytes(flow.wire, flow.program) if len(parts) > 1 else None
-    return replace(_chain(segments), frame_limit_bytes=limit_bytes)
+class Writer:
+    """Writes the compiler's split, and each of its segments only once."""
+
+    def __init__(self, abstraction: Abstraction, parts: Sequence[Part]) -> None:
+        self._abstraction, self._parts = abstraction, parts
+        self._segment = cache(lambda k: segment_of(segment_program(abstraction.flow, parts[k])))
+
+    def draft(self, unchanged: Sequence[Segment | None]) -> Split:
+        """Write only the segments for which no earlier one is given, and do not say what they carry."""
+        return self._split([earlier or self._segment(k) for k, earlier in enumerate(unchanged)])
+
+    def whole(self) -> Split:
+        segments = []
+        for k, part in enumerate(self._parts):
+            carried = carried_values(self._abstraction, self._parts[k + 1 :]) if part.outgoing else ()
+            carried_bytes = part.outgoing.bytes if part.outgoing else 0
+            segments.append(replace(self._segment(k), carried=tuple(carried), carried_bytes=carried_bytes))
+        return self._split(segments)
+
+    def _split(self, segments: Sequence[Segment]) -> Split:
+        flow, carried_bytes = self._abstraction.flow, max(part.incoming.bytes for part in self._parts)
+        limit_bytes = frame_limit_bytes(flow.wire, flow.program) if len(segments) > 1 else None
+        return Split(tuple(segments), carried_bytes, frame_limit_bytes=limit_bytes)
 
 
 def plain_split(plain: PlainSplitter, places: Sequence[int]) -> Split:

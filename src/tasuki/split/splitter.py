@@ -33,9 +33,10 @@ from tasuki.shards import (
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
+from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation, cannot_fork, forked
 from tasuki.split.naming import names_of_array_users, with_names
-from tasuki.split.packaging import compiled_split, plain_split, segment_of
+from tasuki.split.packaging import Writer, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
 from tasuki.split.report import (
@@ -75,16 +76,21 @@ class _Memo:
     fingerprints: dict[str, int] | None = None
     landmarks: list[tuple[str, int]] | None = None
     parks: bool = True
+    outlines: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
 class _Proposal:
-    """A split that is not yet written out. `explain` says what makes its worst cut so wide."""
+    """A split that is not yet written out. `explain` says what makes its worst cut so wide.
+
+    `draft` is given earlier segments by their outlines, and writes only those that seem to have changed.
+    """
 
     carried_bytes: int
     write: Callable[[], Split]
     explain: Callable[[], WorstCut]
     replays_the_parser: bool
+    draft: Callable[[Mapping[int, Segment]], Split]
 
 
 def split(
@@ -111,7 +117,7 @@ def split(
     A table that is to be steered has its shards in a row if no split is found for that.
     A split that will be edited `renames_array_users`, so that p4c's line numbers change no segment. A plan
     does not, so that its reader finds each use of an array under the source's name.
-    `on_draft` is given the first split that is written, before its segments are tried. It changes no result.
+    `on_draft` is given the likely result as soon as there is one, untried. It changes no result.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
@@ -183,22 +189,31 @@ class _Judge:
     def __init__(
         self, limits: Limits, previous: Split | None, try_segment: Callable[[Segment, p4.Program], object]
     ) -> None:
-        self.limits, self._try_segment = limits, try_segment
+        self.limits, self._previous, self._try_segment = limits, previous, try_segment
         self.on_draft: Callable[[Split], object] | None = None
         self._passed = {segment.program for segment in previous.segments} if previous else set()
         self._packed = (
             self._passed if previous and previous.packed_into == limits.models_fingerprint else set()
         )
 
+    def send_draft(self, proposal: _Proposal | Refusal | None, memo: _Memo) -> None:
+        """Give `on_draft` the first proposal that is within the budget."""
+        if (
+            self.on_draft
+            and isinstance(proposal, _Proposal)
+            and proposal.carried_bytes <= self.limits.carried_budget_bytes
+        ):
+            earlier = zip(memo.outlines, self._previous.segments if self._previous else (), strict=False)
+            if isinstance(draft := _or_refusal(partial(proposal.draft, dict(earlier))), Split):
+                self.on_draft(draft)
+            self.on_draft = None
+
     def decide(self, proposal: _Proposal | Refusal) -> Split | Refusal:
         if isinstance(proposal, Refusal):
             return proposal
         if proposal.carried_bytes > self.limits.carried_budget_bytes:
             return Refusal((over_budget(proposal.explain(), self.limits),))
-        written, on_draft, self.on_draft = proposal.write(), self.on_draft, None
-        if on_draft:
-            on_draft(written)
-        return self.packed_and_loaded(written, replays_the_parser=proposal.replays_the_parser)
+        return self.packed_and_loaded(proposal.write(), replays_the_parser=proposal.replays_the_parser)
 
     def packed_and_loaded(self, written: Split, *, replays_the_parser: bool) -> Split | Refusal:
         for number, segment in enumerate(written.segments):
@@ -248,6 +263,7 @@ def _split(
             return judge.decide(_propose_plainly(program, limits))
         memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
         same = _same_plain_cuts(program, limits, memo.landmarks, usual_bytes) if memo.landmarks else None
+        judge.send_draft(same, memo)
         if same and not needs_the_search and isinstance(kept := judge.decide(same), Split):
             return kept
         solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
@@ -262,6 +278,7 @@ def _split(
         compiled = _or_refusal(
             partial(_propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
         )
+        judge.send_draft(compiled, memo)
         if solver != "default" or needs_the_search:
             return judge.decide(compiled)
         found = _no_worse_than_plain(program, judge, compiled, usual_bytes)
@@ -398,14 +415,18 @@ class _Compiler:
         if isinstance(solution, Refusal):
             return solution
         best = self._parts(solution.segments)
+        writer, outlines = Writer(abstraction, best), outlines_of(abstraction.flow, best, fingerprints)
         stored = msgspec.msgpack.encode(
-            _Memo(solution.restart, fingerprints, parks="park" in abstraction.passes)
+            _Memo(
+                solution.restart, fingerprints, parks="park" in abstraction.passes, outlines=tuple(outlines)
+            )
         )
         return _Proposal(
             solution.carried_bytes,
-            lambda: replace(compiled_split(abstraction, best), memo=stored),
+            lambda: replace(writer.whole(), memo=stored),
             lambda: worst_compiled_cut(abstraction, best),
             replays_the_parser=True,
+            draft=lambda earlier: writer.draft([*map(earlier.get, outlines)]),
         )
 
     def _measure(self, solution: search.Solution) -> int:
@@ -453,11 +474,13 @@ def _same_plain_cuts(
 
 def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
     stored = msgspec.msgpack.encode(_Memo(landmarks=plain.landmarks(places)))
+    write = cache(lambda: replace(plain_split(plain, places), memo=stored))
     return _Proposal(
         max((plain.cuts[place].bytes for place in places), default=0),
-        lambda: replace(plain_split(plain, places), memo=stored),
+        write,
         lambda: worst_plain_cut(plain, places),
         replays_the_parser=False,
+        draft=lambda _: write(),
     )
 
 

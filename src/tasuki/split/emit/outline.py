@@ -1,0 +1,66 @@
+"""Tells cheaply whether a part of a split is likely to be written as one of the last version's was.
+
+Equal outlines do not prove equal segments. So they serve only a draft, and every segment is still written.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import xxhash
+
+from tasuki.split.carry import Layout, Part
+from tasuki.split.dataflow import Dataflow, Term, in_order
+from tasuki.split.naming import unnumbered
+
+
+def outlines_of(flow: Dataflow, parts: Sequence[Part], tables: Mapping[str, int]) -> list[int]:
+    """Hash most of what each part's segment depends on. `tables` has a fingerprint of each table's code."""
+    program = flow.program
+    framed = [header for header in flow.wire.headers.values() if not header.metadata]
+    common = xxhash.xxh3_64_intdigest(
+        msgspec.json.encode((framed, flow.wire.parser, program.deparser, program.checksums, program.errors))
+    )
+    return [
+        xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(_outline(flow, part, tables)), common)
+        for part in parts
+    ]
+
+
+class _Numbers(dict[Term, int]):
+    """Numbers a part's terms in their order. A constant goes by its value."""
+
+    def __missing__(self, term: Term) -> int:
+        self[term] = hash((term.value,))
+        return self[term]
+
+
+def _outline(flow: Dataflow, part: Part, tables: Mapping[str, int]) -> list[object]:
+    """Python's hash of numbers is the same in every process. That of text is not."""
+    terms, uses = in_order(part.uses), part.uses
+    number_of = _Numbers(zip(terms, range(len(terms)), strict=True)).__getitem__
+    outline: list[object] = [
+        [term.kind for term in terms],
+        [unnumbered(term.label) for term in terms if term.label],
+        [hash((t.ones, t.values, uses[t].bits, *map(number_of, t.operands))) for t in terms],
+    ]
+    for unit in part.units:
+        arrays = [flow.program.arrays[name] for name in unit.arrays]
+        inputs = [*map(number_of, (unit.guard, *unit.keys, *unit.results))]
+        inputs += [number_of(operand) for step in unit.steps for operand in step.operands]
+        outline.append((tables[unit.table.name], unit.table.direct_counter, arrays, inputs))
+    for layout in filter(None, (part.incoming, part.outgoing)):
+        outline += [(number_of(value.term), hash((value.sent, value.codes))) for value in layout.values]
+        outline.append(_outline_of_layout(layout))
+    if not part.outgoing:
+        departure = flow.departure
+        outline.append(([*departure.valid, *departure.fields], [number_of(u.term) for u in departure.uses()]))
+    return outline
+
+
+def _outline_of_layout(layout: Layout) -> object:
+    groups = [(group.when.size, len(group.values)) for group in (*layout.deciding, *layout.groups)]
+    rooms = [
+        (room.when.size, [(slot.field, hash(slot.bits)) for slot in room.slots])
+        for room in filter(None, (*layout.rooms, layout.matched))
+    ]
+    return groups, rooms, layout.fixed_bits, layout.bytes
