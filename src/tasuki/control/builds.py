@@ -181,6 +181,7 @@ def compile_version(
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
         sharding=result.sharding,
+        has_row_state=request.has_row_state,
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))

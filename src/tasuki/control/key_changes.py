@@ -16,17 +16,7 @@ from tasuki.entries import Schema, items
 from tasuki.entries.merging import Merged, Successors
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
-from tasuki.memo import recall
 from tasuki.p4.rekeying import KeyChange, KeyChanges, are_numbered_alike, decode_key_changes
-
-
-class _Array(msgspec.Struct):
-    is_direct: bool = False
-
-
-class _Program(msgspec.Struct):
-    counter_arrays: list[_Array] = []
-    meter_arrays: list[_Array] = []
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,7 +97,7 @@ def _document_with(changes: KeyChanges, request: Request, body: bytes) -> bytes 
 
 def _key_changes(old: Request, new: Request) -> KeyChanges:
     found = dict(old.key_changes)
-    if old.program == new.program or not (found or _has_direct_arrays(old) or _has_direct_arrays(new)):
+    if old.program == new.program or not (found or old.has_direct_arrays or new.has_direct_arrays):
         return found
     before, after = (p4.load_program(each.program, each.entries) for each in (old, new))
     earlier_tables, tables = before.tables(), after.tables()
@@ -140,11 +130,3 @@ def _renamed(old: Mapping[str, p4.Table], new: Mapping[str, p4.Table]) -> dict[s
 def _direct_arrays(table: p4.Table) -> list[str]:
     meter = table.direct_meter.name if table.direct_meter else None
     return [name for name in (table.direct_counter, meter) if name]
-
-
-def _has_direct_arrays(request: Request) -> bool:
-    def look() -> bool:
-        program = msgspec.json.decode(request.program, type=_Program)
-        return any(each.is_direct for each in (*program.counter_arrays, *program.meter_arrays))
-
-    return recall("direct arrays", request.digest, (), look, size_bytes=0)

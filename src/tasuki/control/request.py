@@ -38,6 +38,15 @@ _decode_value = msgspec.json.Decoder(float_hook=whole_if_possible).decode
 _IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
 
+class _Array(msgspec.Struct):
+    is_direct: bool = False
+
+
+class _Arrays(msgspec.Struct):
+    counter_arrays: list[_Array] = []
+    meter_arrays: list[_Array] = []
+
+
 @dataclass(frozen=True, slots=True)
 class Request:
     """`program`, `entries` and `tests` are still JSON. `digest` is that of the whole body.
@@ -60,6 +69,12 @@ class Request:
     """The rows of a large file, which `entries` then lacks."""
     row_texts: Mapping[str, bytes] = field(default_factory=dict)
     """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
+    has_direct_arrays: bool = True
+
+    @property
+    def has_row_state(self) -> bool:
+        """Whether rows may have counts or buckets, which a change of keys must hand on."""
+        return self.has_direct_arrays or bool(self.key_changes)
 
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
@@ -132,7 +147,16 @@ def read_request(name: str, body: bytes) -> Request:
         None if tests == b"null" else tests,
         tuple(rows.chunks) if rows else None,
         {rows.texts: b""} if rows else {},
+        has_direct_arrays=_has_direct_arrays(program),
     )
+
+
+def _has_direct_arrays(program: bytes) -> bool:
+    try:
+        arrays = msgspec.json.decode(program, type=_Arrays)
+    except (ValueError, RecursionError):  # The compiler says what is wrong with it.
+        return True
+    return any(each.is_direct for each in (*arrays.counter_arrays, *arrays.meter_arrays))
 
 
 def read_sent_request(

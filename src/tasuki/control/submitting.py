@@ -237,6 +237,9 @@ class _Edit:
     async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
         """Add the document's `key_changes`, and say whether they differ from the latest version's."""
         leader, name = self.leader, self.known.name
+        target = leader.state.release(self.known.target)
+        if target and not (target.build.has_row_state or document.request.has_row_state):
+            return document, False
         try:
             latest = await leader.blobs.get(self._version(self.known.version).document)
         except NotFoundError:  # It is damaged, and this very edit may heal that.

@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from tasuki.collector import collector_paused
 from tasuki.errors import InputError
 from tasuki.fabric import parse_document, parse_value
 from tasuki.inputs.commands import are_commands, entries_from_commands
@@ -85,6 +86,7 @@ def _large_json_in(path: Path) -> msgspec.Raw | None:
     return msgspec.Raw(text) if len(text) >= LARGE_ROWS_BYTES and re.match(rb"\s*{", text) else None
 
 
+@collector_paused()
 def inline_deployment(
     keys: Mapping[str, Any],
     file: Path,

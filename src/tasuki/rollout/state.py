@@ -153,6 +153,8 @@ class Build:
     was_misread: bool = False
     """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
     sharding: Sharding = field(default_factory=Sharding)
+    has_row_state: bool = True
+    """Whether its document may have direct counters, direct meters or `key_changes`."""
 
     @property
     def registers(self) -> list[Register]:

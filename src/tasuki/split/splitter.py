@@ -5,12 +5,11 @@ written out, so the compiler's cleverness can never cost a byte or a refusal. Bu
 carries the fabric's jumbo frames, that is taken.
 """
 
-import gc
 import math
 import re
 import zlib
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from typing import TypeVar
@@ -18,6 +17,7 @@ from typing import TypeVar
 import msgspec
 
 from tasuki import p4
+from tasuki.collector import collector_paused
 from tasuki.entries.banks import dump_bank
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal, SwitchModel, needs_of, table_blocks
@@ -258,7 +258,7 @@ def _split(
     if not needs_the_search and (whole := _unsplit(program, limits, previous)):
         return judge.loaded(whole, replays_the_parser=False)
     program = with_names(program, new_names)
-    with _collector_paused():
+    with collector_paused():
         if solver == "plain":
             return judge.decide(_propose_plainly(program, limits))
         memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
@@ -493,18 +493,6 @@ def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> t
         registers = {register.name for register in segment.registers}
         banks.append(dump_bank(entries.restrict(set(segment.tables), registers), program))
     return tuple(banks)
-
-
-@contextmanager
-def _collector_paused() -> Iterator[None]:
-    """A split makes a million objects that all live to its end, so looking for garbage only takes time."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
 
 
 def _rank(found: search.Solution | Refusal) -> tuple[int, ...]:

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 import xxhash
 
-from tasuki.split.carry import Layout, Part
+from tasuki.split.carry import Layout, Part, gates_of
 from tasuki.split.dataflow import Dataflow, Term, in_order
 from tasuki.split.naming import unnumbered
 
@@ -58,9 +58,13 @@ def _outline(flow: Dataflow, part: Part, tables: Mapping[str, int]) -> list[obje
 
 
 def _outline_of_layout(layout: Layout) -> object:
-    groups = [(group.when.size, len(group.values)) for group in (*layout.deciding, *layout.groups)]
-    rooms = [
-        (room.when.size, [(slot.field, hash(slot.bits)) for slot in room.slots])
-        for room in filter(None, (*layout.rooms, layout.matched))
-    ]
-    return groups, rooms, layout.fixed_bits, layout.bytes
+    groups, rooms = (*layout.deciding, *layout.groups), [*filter(None, (*layout.rooms, layout.matched))]
+    gates = gates_of([group.when for group in groups] + [room.when for room in rooms])
+    place = {gate: number for number, gate in enumerate(gates)}
+    return (
+        [(g.kind, g.subject and unnumbered(g.subject.label), [*map(place.get, g.operands)]) for g in gates],
+        [(place[group.when], len(group.values)) for group in groups],
+        [(place[room.when], [(slot.field, hash(slot.bits)) for slot in room.slots]) for room in rooms],
+        layout.fixed_bits,
+        layout.bytes,
+    )
