@@ -34,13 +34,14 @@ def test_rows_get_the_same_ids_together_as_alone():
 
 
 @pytest.mark.parametrize("is_steered", [False, True])
-def test_rows_get_the_same_homes_together_as_alone(is_steered):
+def test_rows_get_the_same_homes_and_positions_together_as_alone(is_steered):
     random = Random(2)
     for _ in range(300):
         kinds = [random.choice(["exact", "lpm"]), *["exact"] * random.randrange(9)]
         table, keys = drawn(random, random.sample(kinds, len(kinds)))
         order = order_of(table, TableShards(random.choice([2, 3, 14, 255, 256]), 1000, is_steered))
         assert list(order.homes(keys)) == list(map(order.home, keys))
+        assert order.positions(keys) == [order.position(key, 0) for key in keys]
 
 
 def test_changes_keep_their_order_within_each_home_and_cut_ones_are_refused():

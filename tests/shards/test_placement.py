@@ -78,7 +78,10 @@ def apply(held: list[Rows], records) -> None:
 
 def new_log(table: p4.TableSignature, shards: TableShards, source: Log, base: Rows) -> ShardedLog:
     log = ShardedLog(source=source, tables={"t": shards}, catalog="")
-    log.take_base(Catalog(Schema({"t": table}), {ROWS: base}))
+    is_packed = len(source.records) % 2 and not table.has_priorities  # Either form must give the same.
+    log.take_base(
+        Catalog(Schema({"t": table}), {ROWS: PackedRows(base, table).packed if is_packed else base})
+    )
     return log
 
 
@@ -134,6 +137,8 @@ def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(table,
         feed(shards, log, revision)
         assert shards == divided_afresh(table, cut, rows)
         assert max(map(len, shards)) <= cut.rows_each
+        if not table.has_priorities:
+            assert_divided_alike_if_packed(table, cut, rows)
         for key in ((random.randrange(vpcs), random.getrandbits(BITS))[-len(table.keys) :] for _ in range(4)):
             tried = [as_entries(table, each) for each in visited(table, cut, shards, key)]
             assert first_hit(tried, key) == first_hit([as_entries(table, rows)], key)
@@ -154,7 +159,12 @@ def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(table,
 @pytest.mark.parametrize("kind", ["exact", "lpm"])
 def test_packed_rows_are_divided_as_others_are(kind, vpcs):
     table, random, cut = signature(kind), Random(0), TableShards(4, 14, is_steered=True)
-    rows = {draw_key(table, random, vpcs): value(n, n) for n in range(30)}
+    assert_divided_alike_if_packed(
+        table, cut, {draw_key(table, random, vpcs): value(n, n) for n in range(30)}
+    )
+
+
+def assert_divided_alike_if_packed(table: p4.TableSignature, cut: TableShards, rows: Rows) -> None:
     packed = p4.Entries({"t": p4.TableEntries(PackedRows(rows, table))})
     one, other = (
         sharded_entries(each, {"t": table}, Sharding({"t": cut}))

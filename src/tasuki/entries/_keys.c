@@ -22,27 +22,85 @@ static PyObject *row_ids(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 static uint32_t crc_of_byte[256];
 
-/* `widths` has the bits of each exact key, and 0 for any other. The values are joined, and padded in front. */
-static bool find_crc(Text key, const u64 *widths, u64 count, uint32_t *crc) {
-    Number number;
-    unsigned byte = 0, filled = 0;
-    if (!take_array(&key, 1 + 2 * count) || !take_number(&key, 128, &number))
-        return false;
-    for (u64 i = 0; i < count; i++)
-        filled = (filled - widths[i]) % 8;
-    uint32_t state = ~0u;
-    for (u64 i = 0; i < count; i++) {
-        if (widths[i] > 128 || !take_number(&key, 128, &number) || !take_number(&key, 128, &number))
-            return false;
-        for (unsigned left = widths[i], taken; left; filled %= 8) {
-            taken = Py_MIN(left, 8 - filled), left -= taken, filled += taken;
-            byte = byte << taken | ((unsigned)(number >> left) & ((1u << taken) - 1));
-            if (filled == 8)
-                state = crc_of_byte[(u8)(state ^ byte)] ^ state >> 8;
-        }
+/* Numbers joined into big-endian bytes. It begins as `filled` with zeros as makes its last byte whole. */
+typedef struct {
+    u8 *at;
+    unsigned filled, byte;
+} Joined;
+
+static inline void join(Joined *joined, Number number, unsigned bits) {
+    for (unsigned taken; bits; joined->filled %= 8) {
+        taken = Py_MIN(bits, 8 - joined->filled), bits -= taken, joined->filled += taken;
+        joined->byte = joined->byte << taken | ((unsigned)(number >> bits) & ((1u << taken) - 1));
+        if (joined->filled == 8)
+            *joined->at++ = joined->byte;
     }
-    *crc = ~state;
+}
+
+/* `length` counts the bits of all its masks, and `crc` is that of its exact keys. */
+typedef struct {
+    Number values[MOST_KEYS];
+    unsigned exact_bits, length;
+    uint32_t crc;
+} Steered;
+
+/* `widths` has the bits of each exact key, and 0 for a prefix. */
+static bool read_steered(Text key, const u64 *widths, u64 count, Steered *row) {
+    Number mask;
+    row->exact_bits = row->length = 0;
+    if (count > MOST_KEYS || !take_array(&key, 1 + 2 * count) || !take_number(&key, 128, &mask))
+        return false;
+    for (u64 i = 0; i < count; i++) {
+        if (widths[i] > 128 || !take_number(&key, 128, &mask) || !take_number(&key, 128, &row->values[i]))
+            return false;
+        row->exact_bits += widths[i];
+        row->length += __builtin_popcountll(mask) + __builtin_popcountll(mask >> 64);
+    }
+    u8 hashed[MOST_KEYS * sizeof(Number)];
+    Joined joined = {.at = hashed, .filled = -row->exact_bits % 8};
+    for (u64 i = 0; i < count; i++)
+        join(&joined, row->values[i], widths[i]);
+    uint32_t state = ~0u;
+    for (const u8 *at = hashed; at < joined.at; at++)
+        state = crc_of_byte[(u8)state ^ *at] ^ state >> 8;
+    row->crc = ~state;
     return true;
+}
+
+static PyObject *steered_positions(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *keys;
+    const u64 *widths;
+    Py_ssize_t size;
+    unsigned prefix_bits;
+    if (!PyArg_ParseTuple(arguments, "O!y#I", &PyList_Type, &keys, &widths, &size, &prefix_bits))
+        return NULL;
+    u64 count = size / sizeof(u64);
+    PyObject *positions = PyList_New(PyList_GET_SIZE(keys));
+    for (Py_ssize_t i = 0; positions && i < PyList_GET_SIZE(keys); i++) {
+        PyObject *key = PyList_GET_ITEM(keys, i);
+        Steered row;
+        if (prefix_bits > 128 || !PyBytes_Check(key) || !read_steered(text_of(key), widths, count, &row)) {
+            Py_DECREF(positions);
+            Py_RETURN_NONE;
+        }
+        unsigned crc_bits = row.exact_bits ? 32 : 0, bits = crc_bits + row.exact_bits + prefix_bits + 16;
+        PyObject *position = PyBytes_FromStringAndSize(NULL, (bits + 7) / 8 + PyBytes_GET_SIZE(key));
+        if (position) {
+            Joined joined = {.at = (u8 *)PyBytes_AS_STRING(position), .filled = -bits % 8};
+            Number prefix = 0;
+            join(&joined, row.crc, crc_bits);
+            for (u64 place = 0; place < count; place++) {
+                join(&joined, row.values[place], widths[place]);
+                prefix |= widths[place] ? 0 : row.values[place];
+            }
+            join(&joined, prefix, prefix_bits);
+            join(&joined, row.length, 16);
+            memcpy(joined.at, PyBytes_AS_STRING(key), PyBytes_GET_SIZE(key));
+        }
+        if (!position || PyList_SetItem(positions, i, position))
+            Py_CLEAR(positions);
+    }
+    return positions;
 }
 
 static PyObject *steered_homes(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -55,13 +113,13 @@ static PyObject *steered_homes(PyObject *Py_UNUSED(module), PyObject *arguments)
     PyObject *homes = PyBytes_FromStringAndSize(NULL, PyList_GET_SIZE(keys));
     for (Py_ssize_t i = 0; homes && i < PyList_GET_SIZE(keys); i++) {
         PyObject *key = PyList_GET_ITEM(keys, i);
-        uint32_t crc;
-        if (!PyBytes_Check(key) || !find_crc(text_of(key), widths, size / sizeof(u64), &crc)) {
+        Steered row;
+        if (!PyBytes_Check(key) || !read_steered(text_of(key), widths, size / sizeof(u64), &row)) {
             Py_DECREF(homes);
             Py_RETURN_NONE;
         }
         /* Shard n begins at the CRC (n << 32) / shards, rounded down. */
-        PyBytes_AS_STRING(homes)[i] = (((u64)crc + 1) * shards - 1) >> 32;
+        PyBytes_AS_STRING(homes)[i] = (((u64)row.crc + 1) * shards - 1) >> 32;
     }
     return homes;
 }
@@ -138,6 +196,7 @@ static struct PyModuleDef module = {
         {"changed_keys", changed_keys, METH_O, NULL},
         {"changes_by_home", changes_by_home, METH_VARARGS, NULL},
         {"row_ids", row_ids, METH_VARARGS, NULL},
+        {"steered_positions", steered_positions, METH_VARARGS, NULL},
         {"steered_homes", steered_homes, METH_VARARGS, NULL},
         {0},
     },

@@ -9,6 +9,9 @@ def steered_homes(keys: list[bytes], exact_bits: bytes, shards: int, /) -> bytes
     `exact_bits` has a word for each of the table's keys, which is 0 for a prefix.
     """
 
+def steered_positions(keys: list[bytes], exact_bits: bytes, prefix_bits: int, /) -> list[bytes] | None:
+    """As `steered_homes`, for `Order.position`."""
+
 def changed_keys(changes: bytes, /) -> list[bytes]:
     """Return the key of each of some encoded changes."""
 

@@ -108,38 +108,50 @@ def _divided_one_by_one(
 
 
 def _divided_chunks(
-    chunks: Sequence[Chunk], table: p4.TableSignature, order: Order
+    chunks: tuple[Chunk, ...], table: p4.TableSignature, order: Order
 ) -> tuple[list[list[Chunk]], _Directory]:
     """Return each shard's part of every chunk. While all rows are at home, only new chunks are opened."""
 
-    def parts_of(chunk: Chunk, shards_of: Callable[[bytes], Iterable[int]]) -> dict[int, Chunk]:
-        columns: dict[int, tuple[list[bytes], list[bytes]]] = defaultdict(lambda: ([], []))
-        for key, value in chunk.items():
-            for number in shards_of(key):
-                keys, values = columns[number]
-                keys.append(key)
-                values.append(value)
-        return {number: Chunk.of(*each) for number, each in columns.items()}
-
     def at_home(chunk: Chunk) -> dict[int, Chunk]:
-        def dividing() -> dict[int, Chunk]:
-            keys, values = chunk.open()
-            homes = order.homes(keys)
-            columns = zip(order.by_home(homes, keys), order.by_home(homes, values), strict=True)
-            return {number: Chunk.of(*own) for number, own in enumerate(columns) if own[0]}
-
+        dividing = partial(_parts_of, chunk, order, order.homes)
         inputs = table.keys, order.shards.count, order.shards.is_steered
         return recall("chunk by shard", chunk, inputs, dividing, size_bytes=2 * len(chunk.compressed))
 
-    def by_shard(divided: Sequence[Mapping[int, Chunk]]) -> list[list[Chunk]]:
-        return [[each[number] for each in divided if number in each] for number in range(order.shards.count)]
-
     if not order.needs_all_rows:
-        found = by_shard(list(map(at_home, chunks)))
+        found = _by_shard(list(map(at_home, chunks)), order)
         if all(sum(chunk.count for chunk in own) <= order.room for own in found):
             return found, order.directory(order.boundaries_of(()))
-    shards, directory = _shards_by_key({key: order.position(key, 0) for key in PackedItems(chunks)}, order)
-    return by_shard([parts_of(chunk, shards.__getitem__) for chunk in chunks]), directory
+    size_bytes = 2 * sum(len(chunk.compressed) for chunk in chunks)
+    sorting = partial(_divided_in_order, chunks, order)
+    return recall(
+        "chunks in order", table.name, (chunks, table.keys, order.shards), sorting, size_bytes=size_bytes
+    )
+
+
+def _divided_in_order(chunks: Sequence[Chunk], order: Order) -> tuple[list[list[Chunk]], _Directory]:
+    boundaries = order.boundaries_of(chain.from_iterable(order.positions(each.open()[0]) for each in chunks))
+
+    def shards_of(keys: list[bytes]) -> bytes:
+        return bytes(map(partial(bisect_right, boundaries), order.positions(keys)))
+
+    found = _by_shard([_parts_of(chunk, order, shards_of) for chunk in chunks], order)
+    wanted = {key for boundary in boundaries for key in order.reaching_into(boundary)}
+    reaching = {key: value for key, value in (PackedItems(chunks).items() if wanted else ()) if key in wanted}
+    for number, boundary in enumerate(boundaries, 1):
+        if keys := [key for key in order.reaching_into(boundary) if key in reaching]:
+            found[number].append(Chunk.of(keys, [reaching[key] for key in keys]))
+    return found, order.directory(boundaries)
+
+
+def _parts_of(chunk: Chunk, order: Order, shards_of: Callable[[list[bytes]], bytes]) -> dict[int, Chunk]:
+    keys, values = chunk.open()
+    shards = shards_of(keys)
+    columns = zip(order.by_home(shards, keys), order.by_home(shards, values), strict=True)
+    return {number: Chunk.of(*own) for number, own in enumerate(columns) if own[0]}
+
+
+def _by_shard(divided: Sequence[Mapping[int, Chunk]], order: Order) -> list[list[Chunk]]:
+    return [[each[number] for each in divided if number in each] for number in range(order.shards.count)]
 
 
 def _divided_cells(name: str, cells: Mapping[int, int], shards: ArrayShards) -> dict[str, dict[int, int]]:
@@ -198,11 +210,12 @@ class Divider:
 
     def _keep_all_rows(self, changes: Iterable[Change]) -> Steps[None]:
         rows = InOrder(self._order)
-        yield from _catch_up(rows, chain(self._inserts(), changes))
+        if isinstance(self._base, PackedItems):
+            yield from rows.fill(self._base.chunks)
+        else:
+            yield from _catch_up(rows, (Change(key, value, is_new=True) for key, value in self._base.items()))
+        yield from _catch_up(rows, changes)
         self._rows = rows
-
-    def _inserts(self) -> Iterator[Change]:
-        return (Change(key, value, is_new=True) for key, value in self._base.items())
 
 
 def _in_steps(changes: Iterable[Change]) -> Iterator[list[Change]]:

@@ -19,13 +19,15 @@ from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import lru_cache, partial
+from itertools import chain
 
 from sortedcontainers import SortedList
 from xxhash import xxh3_64_digest
 
 from tasuki import p4
 from tasuki.entries import Change, items
-from tasuki.entries._keys import changed_keys, changes_by_home, steered_homes
+from tasuki.entries._keys import changed_keys, changes_by_home, steered_homes, steered_positions
+from tasuki.entries.packed import Chunk
 from tasuki.entries.rows import Steps
 from tasuki.p4 import TableSignature
 from tasuki.shards.sharding import TableShards
@@ -88,6 +90,10 @@ class Order:
             xxh3_64_digest(" ".join(exact).encode()) + precedence.to_bytes(_RANK_BYTES + _ORDER_BYTES) + key
         )
 
+    def positions(self, keys: list[bytes]) -> list[bytes]:
+        """Return each key's `position` in a table without priorities."""
+        return [self.position(key, 0) for key in keys]
+
     def boundaries(self, positions: Sequence[bytes], count_before: Callable[[bytes], int]) -> list[bytes]:
         """Return the position at which each shard but the first begins, given all positions in order.
 
@@ -126,6 +132,7 @@ class _SteeredOrder(Order):
         super().__init__(table, shards)
         self._key_count = len(table.keys)
         self._coordinates = coordinates = Coordinates(table.keys)
+        self._exact_bits = array("Q", [key.bits * (key.kind == "exact") for key in table.keys]).tobytes()
         self._coordinate_bytes = -(-coordinates.bits // 8)
         self.room = shards.rows_each - coordinates.prefix_bits
         self.key_offset = self._coordinate_bytes + _LENGTH_BYTES
@@ -141,10 +148,12 @@ class _SteeredOrder(Order):
         return bisect_right(self._home_boundaries, self._coordinate(items.numbers_in(key)))
 
     def homes(self, keys: list[bytes]) -> bytes:
-        exact = dict(self._coordinates.exact)
-        exact_bits = array("Q", [exact.get(place, 0) for place in range(self._key_count)]).tobytes()
-        homes = steered_homes(keys, exact_bits, self.shards.count) if self._coordinates.exact_bits else None
+        homes = None if self.needs_all_rows else steered_homes(keys, self._exact_bits, self.shards.count)
         return homes or bytes(map(self.home, keys))
+
+    def positions(self, keys: list[bytes]) -> list[bytes]:
+        found = steered_positions(keys, self._exact_bits, self._coordinates.prefix_bits)
+        return found or super().positions(keys)
 
     def position(self, key: bytes, order: int) -> bytes:
         numbers = items.numbers_in(key)
@@ -221,6 +230,27 @@ class InOrder:
         self._positions = SortedList()
         self.boundaries = order.boundaries_of(())
         self._copies: list[Items] = [{} for _ in self.boundaries]
+
+    def fill(self, chunks: Sequence[Chunk]) -> Steps[None]:
+        """Begin with a large table's rows. They are sorted by sample, so that no step is long."""
+        positions: list[bytes] = []
+        for chunk in chunks:
+            keys, values = chunk.open()
+            self._values.update(zip(keys, values, strict=True))
+            positions += self._order.positions(keys)
+            yield
+        sample = sorted(positions[::_KEYS_IN_A_STEP])
+        buckets: list[list[bytes]] = [[] for _ in range(len(sample) + 1)]
+        for start in range(0, len(positions), _KEYS_IN_A_STEP):
+            for position in positions[start : start + _KEYS_IN_A_STEP]:
+                buckets[bisect_right(sample, position)].append(position)
+            yield
+        for bucket in buckets:
+            bucket.sort()
+            yield
+        self._positions.update(chain.from_iterable(buckets))
+        self.boundaries = self._order.boundaries(self._positions, self._positions.bisect_left)
+        self.apply(())  # It finds the rows that are copied to the next shard.
 
     def apply(self, changes: Iterable[Change]) -> list[list[Change]]:
         """Return each shard's changes, with those that move other rows across a boundary.
