@@ -58,7 +58,7 @@ async def test_a_process_probe_with_another_secret_is_not_heard():
             await asyncio.sleep(0.01)
 
 
-async def test_a_machine_is_in_reach_while_it_answers_even_about_a_process_that_sleeps():
+async def test_a_machine_is_behind_congestion_only_while_some_answers_come_and_some_do_not():
     directory = directory_of(square(), one_machine=True)
     with (
         subprocess.Popen(["cat"], stdin=subprocess.PIPE) as sleeper,  # noqa: ASYNC220
@@ -66,5 +66,11 @@ async def test_a_machine_is_in_reach_while_it_answers_even_about_a_process_that_
     ):
         with process_probe_of(directory) as pids:
             pids["a"] = sleeper.pid
-            await until(lambda: states.of("a") is ProcessState.UNKNOWN and states.is_in_reach("a"))
-        await until(lambda: states.of("a") is ProcessState.UNKNOWN and not states.is_in_reach("a"))
+            for _ in range(4):
+                assert not states.is_behind_congestion("a")
+                await asyncio.sleep(0.15)
+        states.is_behind_congestion("a")  # These questions are lost.
+        with process_probe_of(directory) as pids:
+            pids["a"] = sleeper.pid
+            await until(lambda: states.of("a") is ProcessState.UNKNOWN and states.is_behind_congestion("a"))
+        await until(lambda: states.of("a") is ProcessState.UNKNOWN and not states.is_behind_congestion("a"))

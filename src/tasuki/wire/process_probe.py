@@ -16,6 +16,7 @@ import signal
 import socket
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -32,6 +33,9 @@ _DATAGRAM_BYTES = _REPORT.size + PROOF_BYTES
 # A probe on a full machine is slow too, so its word is good for a while, and is not asked for too often.
 _GOOD_FOR_S, _ASK_AGAIN_S = 3.0, 0.4
 _IN_REACH_FOR_S = 1.2
+# A question with no answer after that time shows, for this long, that the way to its machine is strained.
+_PROMPT_S, _STRAINED_FOR_S = 0.1, 10.0
+_QUESTIONS_IN_A_SAMPLE = 4
 _MOST_AT_ONCE = 1024
 
 
@@ -81,6 +85,9 @@ class ProcessStates:
         self._socket: socket.socket | None = None
         self._latest: dict[int, tuple[float, ProcessState]] = {}
         self._answered_at: dict[int, float] = {}
+        # By process probe, the times of the sampling questions with no answer yet, and of the last late one.
+        self._unanswered: defaultdict[Address | None, set[float]] = defaultdict(set)
+        self._strained_at: dict[Address | None, float] = {}
 
     def close(self) -> None:
         if self._socket:
@@ -94,6 +101,8 @@ class ProcessStates:
             self._socket = socket.socket(process_probe.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         for (device_id, asked_at, seen), _ in _receive(self._socket, self.directory.keyring, b"answers"):
             self._answered_at[device_id] = max(asked_at, self._answered_at.get(device_id, -math.inf))
+            for questions in self._unanswered.values():
+                questions.discard(asked_at)
             if seen and self._latest.get(device_id, (-math.inf,))[0] < asked_at <= now:
                 self._latest[device_id] = asked_at, ProcessState(seen)
         asked_at, process_state = self._latest.get(addresses.device_id, (-math.inf, ProcessState.UNKNOWN))
@@ -101,11 +110,22 @@ class ProcessStates:
             self._ask(node, now)
         return process_state if now - asked_at < _GOOD_FOR_S else ProcessState.UNKNOWN
 
-    def is_in_reach(self, node: str) -> bool:
-        """Say whether a node's machine has just answered `of`, whatever it said. Ask it once more."""
-        self._ask(node, now := time.monotonic())
-        asked_at = self._answered_at.get(self.directory.nodes[node].device_id, -math.inf)
-        return 0 <= now - asked_at < _IN_REACH_FOR_S
+    def is_behind_congestion(self, node: str) -> bool:
+        """Say whether a node's machine still answers, and lately some answers were lost or late. Ask again.
+
+        A cut lets none through. If all come at once, the network does not explain the node's silence.
+        """
+        self.of(node)
+        addresses, now = self.directory.nodes[node], time.monotonic()
+        unanswered = self._unanswered[machine := addresses.process_probe]
+        if late := {asked_at for asked_at in unanswered if asked_at < now - _PROMPT_S}:
+            self._strained_at[machine] = max(late)
+            unanswered -= late
+        for _ in range(_QUESTIONS_IN_A_SAMPLE):
+            unanswered.add(asked_at := time.monotonic())
+            self._ask(node, asked_at)
+        is_in_reach = 0 <= now - self._answered_at.get(addresses.device_id, -math.inf) < _IN_REACH_FOR_S
+        return is_in_reach and now - self._strained_at.get(machine, -math.inf) < _STRAINED_FOR_S
 
     def has_died(self, node: str, *, after_s: float) -> bool:
         """Say whether a node was found with no process, when asked after that time on the monotonic clock."""

@@ -38,7 +38,7 @@ _FENCES_WHEN_FULL = 4
 _FENCES_FOR_A_SECOND_SYN = 2
 # Its own machine says that it only waits for a core. Or else it spins, so even this dead interval must end.
 _FENCES_WHEN_WORKING = 60
-# Its machine answers datagrams, so the network is full and not cut. TCP tries five times in this time.
+# Only some datagrams come back in time, so the network is full. TCP tries five times in this time.
 _FENCES_WHEN_CONGESTED = 8
 MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may dial at once.
 _SHORTEST_WAIT_S = 0.001
@@ -232,7 +232,7 @@ class Links:
             return _FENCES_WHEN_WORKING
         is_remote = link.session and link.session.family != socket.AF_UNIX
         may_run = process_state < ProcessState.STOPPED
-        if is_remote and may_run and self._process_states.is_in_reach(link.neighbour):
+        if is_remote and may_run and self._process_states.is_behind_congestion(link.neighbour):
             return _FENCES_WHEN_CONGESTED
         if is_unacknowledged:
             return 1
