@@ -162,3 +162,9 @@ def test_waits_for_drops_that_follow_each_other_let_a_read_through_in_time():
     wait = WaitForDrops()
     withheld = [wait.withholds(now_s, is_behind=now_s < 2, is_overdue=True) for now_s in range(8)]
     assert withheld == [True, True, True, False] * 2
+
+
+def test_every_read_that_has_waited_for_drops_is_let_through_and_not_only_the_first():
+    wait = WaitForDrops()
+    withheld = [wait.withholds(now_s, is_behind=False, is_overdue=True) for now_s in (0, 3, 3.02, 3.3, 4)]
+    assert withheld == [True, False, False, False, True]

@@ -192,6 +192,26 @@ def test_a_sweep_that_reaches_its_node_late_costs_no_packet_that_was_sent_after_
     expect_all_to_arrive(cluster, first)
 
 
+def test_a_rack_that_returns_after_long_counts_its_oldest_packets_and_sends_the_rest():
+    cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="z")
+    cluster.wait(25)
+    healed_s = cluster.now_s
+    heal(cluster)
+    cluster.wait(3)
+    cluster.settle()
+    sent = [each for each in cluster.promises.packets if each.endpoint == "z-rack"]
+    assert not any(each.delivered for each in sent if each.sent_s < healed_s - 20)
+    assert all(each.delivered for each in sent if each.sent_s > healed_s - 5)
+    assert inside(packet_counts(cluster.leader.state)["a"]) == 0
+
+
+def test_a_first_version_serves_the_ports_in_reach_before_the_operators_word_counts():
+    cluster = with_a_machine_said_off(racks=(0, 1))
+    cluster.wait(2)
+    assert cluster.submit("b", "x", racks=(0, 1, 4)) is None
+    cluster.until(lambda: cluster.deployment("b").reachable_version == 1, within_s=5)
+
+
 def test_packets_that_a_fenced_switch_had_buffered_count_once():
     cluster = with_a_machine_said_off(racks=(4, 0), domains="yz")
     skip(cluster, 55)

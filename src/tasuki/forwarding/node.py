@@ -121,6 +121,8 @@ class NodeRoutes:
     """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
     loading: frozenset[str] = frozenset()
     """The switches that may still be in the outage of a reprogramming. Their silence is no failure."""
+    drops_stale_packets: bool = False
+    """Whether the node has missed the leader's sweeps, and is to make up for them as these routes wake."""
 
     @property
     def only_forwards(self) -> bool:

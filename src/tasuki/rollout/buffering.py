@@ -544,6 +544,21 @@ class _Outlook:
 # Giving up
 
 
+def unswept_nodes(situation: Situation, deployment: str, routing: Routing) -> frozenset[str]:
+    """Return the nodes of new routes that this leader has long missed, and closed earlier routes without.
+
+    A node cannot tell that from a time with no leader, in which its packets must not expire.
+    """
+    observed, unswept = situation.observed, set()
+    for generation in situation.state.generations_of(deployment):
+        for node in filter(routing.entries.__contains__, generation.unheard):
+            since_s = observed.down.get(node)
+            away_s = observed.back.get(node, 0.0) if since_s is None else situation.now_s - since_s
+            if away_s >= situation.policy.long_absence_s:
+                unswept.add(node)
+    return frozenset(unswept)
+
+
 def sweep(situation: Situation) -> None:
     """Order the sweeps that are due. To be called once this step's repairs have been laid."""
     state, earlier = situation.state, situation.memory.sweeps

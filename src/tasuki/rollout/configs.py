@@ -263,6 +263,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         copying_steps=_copying_steps(chain) if node in generation.routing.copiers else 0,
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         loading=generation.loading,
+        drops_stale_packets=node in generation.unswept,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
 

@@ -115,16 +115,19 @@ def has_overdue_drops(situation: Situation) -> bool:
 
 
 class WaitForDrops:
-    """Lets a read through now and then, or one deployment's wait after another's would hide all counts."""
+    """Lets reads through now and then, or one deployment's wait after another's would hide all counts."""
 
     def __init__(self, policy: Policy = DEFAULT_POLICY) -> None:
         self._policy = policy
         self._withheld_since_s = math.inf
+        self._open_until_s = -math.inf
 
     def withholds(self, now_s: float, *, is_behind: bool, is_overdue: bool) -> bool:
         """`is_behind` is for any other cause. Its time counts too."""
         since_s = min(self._withheld_since_s, now_s)
-        withholds = is_behind or (is_overdue and now_s < since_s + self._policy.show_counts_every_s)
+        if now_s >= since_s + self._policy.show_counts_every_s:
+            self._open_until_s = now_s + self._policy.show_counts_for_s
+        withholds = is_behind or (is_overdue and now_s >= self._open_until_s)
         self._withheld_since_s = since_s if withholds else math.inf
         return withholds
 

@@ -49,6 +49,8 @@ class Policy:
     """Links that broke this long ago point to a cut. Until then one of their ends may prove to be silent."""
     sweep_every_s: float = 10.0
     """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
+    long_absence_s: float = 15.0
+    """A node that no sweep could reach for this long drops its oldest buffered packets when it returns."""
     sweep_for_silent_every_s: float = 1.5
     """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
     first_sweep_for_silent_s: float = 2.25
@@ -227,6 +229,8 @@ class Policy:
     """Reads wait this long at most for buffered packets to be dropped, or to get a path."""
     show_counts_every_s: float = 3.0
     """For the sake of such packets, no counts are withheld for longer than this on end."""
+    show_counts_for_s: float = 0.5
+    """They are then shown for this long, so that every reader who waits or polls gets them."""
     longest_catch_up_s: float = 15.0
     """After that, a status that says that its counts are stale is better than none at all."""
 

@@ -229,6 +229,7 @@ class Router:
             keepers=custody.keepers_for(situation, state.current(deployment.id), release),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
             loading=counted_on(situation, deployment, release) & release.switches.union(routing.entries),
+            unswept=buffering.unswept_nodes(situation, deployment.id, routing),
         )
 
     def _scheduled(self, situation: Situation, release: Release, job: RouteJob) -> RouteJob | None:

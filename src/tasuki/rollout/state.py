@@ -381,6 +381,8 @@ class Generation:
     """It has more demand than bytecode can be trusted to carry, and is no repair."""
     loading: frozenset[str] = frozenset()
     """Those of its switches that were being reprogrammed when it was laid. See `early_routes.py`."""
+    unswept: frozenset[str] = frozenset()
+    """Those of its nodes that no sweep has reached for long. They drop their stale packets as it wakes."""
 
     @property
     def is_usual(self) -> bool:

@@ -25,6 +25,7 @@ from tasuki.place import (
     is_overloaded,
     most_route_entries,
 )
+from tasuki.rollout.giving_up import said_off
 from tasuki.rollout.harms import NO_ROUTES, harm, newly_stranded
 from tasuki.rollout.indexed import Derived, IndexedTable, cached_while_alive, derived_by, inverted
 from tasuki.rollout.room import charge_for, largest_charge, wanted_by
@@ -375,9 +376,9 @@ class Walkthrough:
         )
 
     def _lost_racks(self, release: Release) -> frozenset[str]:
-        """Return its racks whose switches have all failed or been given up. No placement can serve those."""
+        """Return its racks whose switches have all failed, or are said to be off. Nothing serves those."""
         state, racks = self._situation.state, self._situation.fabric.endpoints
-        lost = (self._absent - state.requested()) | state.given_up()
+        lost = (self._absent - state.requested()) | said_off(state)
         names = {port.endpoint for port in release.chain.service.ports} & racks.keys()
         return frozenset(name for name in names if lost.issuperset(racks[name].switches))
 

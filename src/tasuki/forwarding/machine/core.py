@@ -360,6 +360,7 @@ class NodeMachine:
             self._rebinding.recall(generation)
         self._custody.retry()
         self._probes.ping()
+        self._traffic.buffer.age()
         if self._traffic.ports.strays.are_ageing:
             former_users = self.former_users()
             self._traffic.ports.age_strays()
@@ -474,7 +475,8 @@ class NodeMachine:
 
     @property
     def needs_retry(self) -> bool:
-        return self._needs_retry or self._traffic.ports.strays.are_ageing or self._custody.needs_retry
+        has_ageing_packets = self._traffic.ports.strays.are_ageing or self._traffic.buffer.has_packets
+        return self._needs_retry or has_ageing_packets or self._custody.needs_retry
 
     @property
     def needs_tick(self) -> bool:
@@ -653,6 +655,8 @@ class NodeMachine:
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.give_up(neighbour)
         generation.has_invited = bool(self._committed[generation.routes.deployment].invited)
+        if generation.routes.drops_stale_packets:
+            self._traffic.drop_stale(generation.routes.deployment)
         self._closing.wake(generation, self._generations)
         self._has_opened_ports |= bool(self._traffic.ports.strays.lots)
 

@@ -1,7 +1,7 @@
 """Packets whose next-hop group has no live hop, until one returns or a later generation resumes them.
 
-No clock runs here. A node cannot tell whether a packet has a path, so it gives one up only for lack of room,
-or when a leader orders a sweep. With no leader, packets wait for one.
+A node cannot tell whether a packet has a path, so it gives one up only for lack of room, or on a leader's
+order. With no leader, packets wait for one.
 """
 
 import heapq
@@ -15,6 +15,8 @@ from tasuki.forwarding.machine.outbox import Batch
 MOST_BUFFERED_BYTES = 128 << 20
 TURN_BYTES = 2 << 20
 """How much is moved at once. A node that ran a long hold in one go would fall silent, and be fenced."""
+STALE_AFTER_RETRIES = 70
+"""About 14 s. Younger packets can still arrive within the 20 s that buffering may last under a leader."""
 _TAKEN_FOR_EACH_FREE_BYTE = 4
 
 
@@ -52,10 +54,15 @@ class PacketBuffer:
         self._lots: dict[NoRoute, deque[_Lot]] = {}
         self._newest_lot = 0
         self._sweeps: dict[str, _Sweep] = {}
+        self._newest_at_retries = deque([0], maxlen=STALE_AFTER_RETRIES)
         self._bytes: Counter[str] = Counter()
 
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
+
+    @property
+    def has_packets(self) -> bool:
+        return bool(self._lots)
 
     def places(self) -> list[NoRoute]:
         return list(self._lots)
@@ -120,11 +127,21 @@ class PacketBuffer:
         if abs(number) <= last.number:
             return
         self._sweeps[deployment] = _Sweep(abs(number), self._newest_lot)
-        if number < 0:
-            return
+        if number > 0:
+            yield from self._take_up_to(deployment, last.newest_lot)
+
+    def age(self) -> None:
+        """To be called at each of the node's retries, while it `has_packets`."""
+        self._newest_at_retries.append(self._newest_lot)
+
+    def take_stale(self, deployment: str) -> Iterator[tuple[NoRoute, Batch]]:
+        """Gives up those of a deployment's packets that have been here for `STALE_AFTER_RETRIES`."""
+        return self._take_up_to(deployment, self._newest_at_retries[0])
+
+    def _take_up_to(self, deployment: str, newest_lot: int) -> Iterator[tuple[NoRoute, Batch]]:
         for end, lots in list(self._lots.items()):
             is_swept = end.vertex.generation.routes.deployment == deployment
-            while is_swept and lots and lots[0].number <= last.newest_lot:
+            while is_swept and lots and lots[0].number <= newest_lot:
                 yield end, self.take(end)
 
     def forget(self, deployment: str) -> None:

@@ -67,6 +67,10 @@ class Traffic:
         for end, batch in self.buffer.sweep(deployment, number):
             self.books.count_out(end.vertex.tag, "no_path", batch.packets)
 
+    def drop_stale(self, deployment: str) -> None:
+        for end, batch in self.buffer.take_stale(deployment):
+            self.books.count_out(end.vertex.tag, "no_path", batch.packets)
+
     def shed(self, neighbour: str, keep_bytes: float) -> None:
         for piece in self.links.outboxes[neighbour].shed(keep_bytes):
             tag, _ = piece.place
