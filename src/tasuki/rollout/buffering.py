@@ -9,13 +9,9 @@ generation goes ahead all the same, so that no other flow waits, and the groups 
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
 be slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back,
-and the leader keeps *sweeping* its packets, to count them in time, until those switches answer a probe.
-Nothing else makes packets expire, so they outlast any time with no leader.
+and the leader keeps *sweeping* its packets, to count them in time: see `sweeps.py`.
 """
 
-import dataclasses
-import math
-from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 from functools import cache, partial
 from itertools import permutations
@@ -32,12 +28,9 @@ from tasuki.rollout import custody
 from tasuki.rollout.giving_up import in_service_on_return
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
-from tasuki.rollout.situation import Backlog, Situation, Sweep
+from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, Stage, Wait, link_ends
 from tasuki.rollout.totals import owner_of
-
-_Place = tuple[str, str]
-"""A node, and a deployment that has packets buffered there."""
 
 
 class _Group(NamedTuple):
@@ -54,13 +47,13 @@ class _Group(NamedTuple):
 def is_dropping(situation: Situation, current: Generation) -> bool:
     """Say whether packets that enter now can come to a group with no live hop."""
     groups = _groups_without_route(situation, current)
-    return not all(_may_wait_in_vain(situation, current, group) for group in groups)
+    return not all(may_wait_in_vain(situation, current, group) for group in groups)
 
 
 def needs_pickup(situation: Situation, deployment: str) -> bool:
     """Say whether packets are buffered that no generation resumes, and that a new one could."""
     for generation in situation.state.generations_of(deployment):
-        groups = _not_resumed(situation, generation, _buffering(situation, generation))
+        groups = _not_resumed(situation, generation, buffering_groups(situation, generation))
         if groups and not _must_all_wait(situation, generation, groups):
             return True
     return False
@@ -73,7 +66,7 @@ def would_overtake(situation: Situation, pending: Generation) -> bool:
     """
     for generation in situation.state.generations_of(pending.deployment):
         release = situation.state.release(generation.release)
-        for group in _not_resumed(situation, generation, _buffering(situation, generation)):
+        for group in _not_resumed(situation, generation, buffering_groups(situation, generation)):
             if release is None or group.node not in situation.fabric.switches:
                 continue
             is_ordered = has_register_ahead(release, _goal(generation, group))
@@ -85,7 +78,7 @@ def would_overtake(situation: Situation, pending: Generation) -> bool:
 def would_drop(situation: Situation, pending: Generation) -> bool:
     """Say whether a generation would resume buffered packets only to drop them."""
     for generation in situation.state.generations_of(pending.deployment):
-        for group in _buffering(situation, generation):
+        for group in buffering_groups(situation, generation):
             resume = Resume(generation.number, group.entry, group.number)
             for index, entry in enumerate(pending.routing.entries.get(group.node, ())):
                 is_a_dead_end = entry.action == resume and not any(entry.groups.values())
@@ -105,8 +98,8 @@ def has_register_ahead(release: Release, goal: Run | Deliver) -> bool:
 def may_be_buffering(situation: Situation, deployment: str) -> bool:
     """Say whether packets are buffered, or are on backups, where a second failure may not have shown yet."""
     for generation in situation.state.generations_of(deployment):
-        groups = _not_resumed(situation, generation, _buffering(situation, generation))
-        if not all(_may_wait_in_vain(situation, generation, group) for group in groups):
+        groups = _not_resumed(situation, generation, buffering_groups(situation, generation))
+        if not all(may_wait_in_vain(situation, generation, group) for group in groups):
             return True
         if generation.stage is Stage.COMMITTED and generation.number in situation.observed.troubled:
             heard = (situation.heard(node, generation) for node in generation.routing.lasting)
@@ -127,7 +120,7 @@ def may_await_cells(situation: Situation, deployment: str) -> bool:
 def buffers_begun_packets(situation: Situation, generations: Iterable[Generation]) -> bool:
     """Say whether switches buffer packets that may have met some entries, other than for silent switches."""
     for generation in generations:
-        for group in _buffering(situation, generation):
+        for group in buffering_groups(situation, generation):
             is_swept_soon = _wait_at(generation, group) in generation.silent_waits
             if group.node in situation.fabric.switches and not is_swept_soon:
                 return True
@@ -136,7 +129,7 @@ def buffers_begun_packets(situation: Situation, generations: Iterable[Generation
 
 def is_undecided(situation: Situation, generation: Generation) -> bool:
     """Say whether packets are buffered of which only new routes or probes can show that they have a path."""
-    groups = (group for group in _buffering(situation, generation) if situation.up(group.node))
+    groups = (group for group in buffering_groups(situation, generation) if situation.up(group.node))
     waits = [_wait_at(generation, group) for group in groups]
     if any(wait in generation.waits for wait in waits) and _unanswered(situation) - situation.dead_links():
         return True
@@ -153,7 +146,7 @@ def _unanswered(situation: Situation) -> frozenset[frozenset[str]]:
     )
 
 
-def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
+def buffering_groups(situation: Situation, generation: Generation) -> Iterator[_Group]:
     """Yield the groups at which nodes report packets."""
     if generation.number not in situation.observed.troubled:
         return
@@ -219,11 +212,11 @@ def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[
     return [
         group
         for group in groups
-        if situation.holds(group.node, generation) and not _is_resumed(situation, generation, group)
+        if situation.holds(group.node, generation) and not is_resumed(situation, generation, group)
     ]
 
 
-def _is_resumed(situation: Situation, generation: Generation, group: _Group) -> bool:
+def is_resumed(situation: Situation, generation: Generation, group: _Group) -> bool:
     committed = (
         later
         for later in situation.state.generations_of(generation.deployment)
@@ -246,7 +239,7 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
     found: list[PickUp] = []
     is_troubled = any(each.number in situation.observed.troubled for each in state.generations_of(deployment))
     for generation in state.generations_of(deployment):
-        groups = list(_buffering(situation, generation))
+        groups = list(buffering_groups(situation, generation))
         if generation is state.current(deployment):
             groups += _groups_without_route(situation, generation)
             if release.chain.stateful_segments:  # A later generation would resume their packets too late.
@@ -396,7 +389,7 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
     return True
 
 
-def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
+def may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
     """Say whether a group waits for switches that are still silent."""
     wait, release = _wait_at(generation, group), situation.state.release(generation.release)
     if wait is None or release is None or wait not in generation.silent_waits:
@@ -404,7 +397,7 @@ def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Grou
     return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
 
 
-def _is_in_doubt(situation: Situation, generation: Generation, group: _Group) -> bool:
+def is_in_doubt(situation: Situation, generation: Generation, group: _Group) -> bool:
     """Say whether a group has no wait, or one that needs a link which may yet prove to be dead."""
     wait, release = _wait_at(generation, group), situation.state.release(generation.release)
     if release and wait and wait in generation.waits and (unanswered := _unanswered(situation)):
@@ -418,7 +411,7 @@ def awaited_switches(situation: Situation) -> frozenset[str]:
     return _silent_switches(situation) if is_any_waiting else frozenset()
 
 
-def _likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozenset[str]:
+def likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozenset[str]:
     """Return the silent switches that answer a neighbour, and those behind them, which nobody has probed.
 
     With `or_unprobed`, a neighbour in service whose probe has no outcome yet counts as answered.
@@ -441,7 +434,7 @@ def _likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozens
     return frozenset(awake)
 
 
-def _has_a_path_through(
+def has_a_path_through(
     situation: Situation, generation: Generation, group: _Group, awake: frozenset[str]
 ) -> bool:
     """Say whether a waiting group has a path, if these silent switches are in fact running."""
@@ -474,7 +467,7 @@ class _Outlook:
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)
-        self._likely_awake = cache(partial(_likely_awake, situation))
+        self._likely_awake = cache(partial(likely_awake, situation))
         self._dead_links = situation.dead_links()
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
@@ -539,124 +532,3 @@ class _Outlook:
         """A silent switch wakes with what it has loaded, even if an edit is to evict that."""
         has_loaded = switch in self._silent and segment in self._state.node(switch).segments
         return has_loaded or segment in self._wanted.get(switch, ())
-
-
-# Giving up
-
-
-def unswept_nodes(situation: Situation, deployment: str, routing: Routing) -> frozenset[str]:
-    """Return the nodes of new routes that this leader has long missed, and closed earlier routes without.
-
-    A node cannot tell that from a time with no leader, in which its packets must not expire.
-    """
-    observed, unswept = situation.observed, set()
-    for generation in situation.state.generations_of(deployment):
-        for node in filter(routing.entries.__contains__, generation.unheard):
-            since_s = observed.down.get(node)
-            away_s = observed.back.get(node, 0.0) if since_s is None else situation.now_s - since_s
-            if away_s >= situation.policy.long_absence_s:
-                unswept.add(node)
-    return frozenset(unswept)
-
-
-def sweep(situation: Situation) -> None:
-    """Order the sweeps that are due. To be called once this step's repairs have been laid."""
-    state, earlier = situation.state, situation.memory.sweeps
-    intervals_s, doubtful, unprobed = _sweep_intervals_s(situation)
-    latest: dict[tuple[str, str], Sweep] = {}
-    orders: dict[str, dict[str, int]] = defaultdict(dict)
-    for (node, deployment), every_s in intervals_s.items():
-        last = earlier.get((node, deployment))
-        if last and last.done_s == math.inf and abs(last.order) <= situation.observed.reports[node].revision:
-            until_s = last.drops_until_s if last.order > 0 else last.dropped_until_s
-            last = dataclasses.replace(last, done_s=situation.now_s, dropped_until_s=until_s)
-        standing = _next_sweep(situation, last, every_s, awaits_probes=(node, deployment) in unprobed)
-        if last:
-            standing = dataclasses.replace(standing, dropped_until_s=last.dropped_until_s)
-        latest[node, deployment], orders[node][deployment] = standing, standing.order
-    for node in sorted({node for node, _ in (*earlier, *latest)}):
-        if orders[node] != state.node(node).sweeps:
-            situation.update_node(node, sweeps=orders[node])
-    situation.memory.sweeps = latest
-    _note_backlogs(situation, doubtful)
-
-
-def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None:
-    """Keep the age of buffered packets as new routes move them from one node to the next."""
-    policy, now_s, sweeps = situation.policy, situation.now_s, situation.memory.sweeps
-    backlogs = {}
-    for deployment, backlog in situation.memory.backlogs.items():
-        if now_s < backlog.seen_s + policy.backlog_unseen_s:
-            backlogs[deployment] = dataclasses.replace(backlog, is_undecided=False)
-    undecided = {place[1] for place in doubtful if not sweeps[place].has_dropped}
-    swept = {deployment for (_, deployment), each in sweeps.items() if each.has_dropped}
-    for deployment in {deployment for _, deployment in sweeps}:
-        if earlier := situation.memory.backlogs.get(deployment):
-            held_up_s = earlier.held_up_s
-        else:
-            dates_s = situation.observed.held_up_since_s
-            held_up_s = min(
-                dates_s.get(each.number, now_s) for each in situation.state.generations_of(deployment)
-            )
-        if deployment in swept - undecided:
-            held_up_s = max(held_up_s, now_s - policy.sweep_for_silent_every_s)
-        first_sent_s = earlier.uncounted_since_s if earlier else held_up_s - policy.noticing_silence_s
-        dropped_s = min(each.dropped_until_s for place, each in sweeps.items() if place[1] == deployment)
-        backlogs[deployment] = Backlog(
-            held_up_s, now_s, deployment in undecided, max(first_sent_s, dropped_s)
-        )
-    situation.memory.backlogs = backlogs
-
-
-def _next_sweep(situation: Situation, last: Sweep | None, every_s: float, *, awaits_probes: bool) -> Sweep:
-    """Return the sweep that stands after this step.
-
-    The first only finds the packets, and goes out at once. So the time that it takes to learn that they have
-    no path counts towards their wait. It also replaces any order that an earlier leader has left.
-
-    A packet is dropped as `no_path` only if it had no path after it was found. So the node must have said
-    that it has done the last sweep, and after that the probes get their time to be answered.
-    """
-    policy, now_s = situation.policy, situation.now_s
-    if last is None:
-        return Sweep(-situation.state.next_serial(), now_s, now_s, is_first=True)
-    if last.is_first and every_s < policy.sweep_every_s:
-        due_s = max(last.at_s + policy.first_sweep_for_silent_s, now_s + policy.probes_answered_within_s)
-        return Sweep(last.order, due_s - every_s, last.ordered_s, done_s=last.done_s)
-    wait_s = max(every_s, policy.sweep_every_s) if awaits_probes else every_s
-    if now_s < max(last.at_s + wait_s, last.done_s + policy.probes_answered_within_s):
-        return last
-    number = situation.state.next_serial()
-    return Sweep(-number if last.is_first else number, now_s, now_s, drops_until_s=last.ordered_s)
-
-
-def _sweep_intervals_s(situation: Situation) -> tuple[dict[_Place, float], set[_Place], set[_Place]]:
-    """Say for each node and deployment with buffered packets how often they are to be swept.
-
-    Also returns those whose packets are not known to get a path, and of those, the ones that await probes.
-    """
-    state, policy = situation.state, situation.policy
-    intervals_s: dict[tuple[str, str], float] = defaultdict(float)
-    doubtful, unprobed = set(), set()
-    awake = cache(partial(_likely_awake, situation))
-    for number in sorted(situation.observed.troubled & state.generations.keys()):
-        generation = state.generations[number]
-        for group in _buffering(situation, generation):
-            if not situation.up(group.node):
-                continue
-            place = group.node, generation.deployment
-            is_doubtful = _may_wait_in_vain(situation, generation, group)
-            if is_doubtful and not _has_a_path_through(situation, generation, group, awake()):
-                every_s = policy.sweep_for_silent_every_s
-                doubtful.add(place)
-                if _has_a_path_through(situation, generation, group, awake(or_unprobed=True)):
-                    unprobed.add(place)
-            else:
-                has_routes_coming = state.pending(generation.deployment) or _is_resumed(
-                    situation, generation, group
-                )
-                every_s = math.inf if has_routes_coming else policy.sweep_every_s
-                if place not in doubtful and _is_in_doubt(situation, generation, group):
-                    doubtful.add(place)
-            intervals_s[place] = max(intervals_s[place], every_s)
-    return intervals_s, doubtful, unprobed

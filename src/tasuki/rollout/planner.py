@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from tasuki.forwarding import Pipeline
 from tasuki.rollout import (
     accounts,
-    buffering,
     clock,
     counters,
     custody,
@@ -37,6 +36,7 @@ from tasuki.rollout.routes import Need
 from tasuki.rollout.schedule import Schedule
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Release, Stage, State, link_ends
+from tasuki.rollout.sweeps import sweep
 from tasuki.rollout.walkthrough import unfinished
 from tasuki.rollout.wanted_moves import forget_what_is_unstuck
 
@@ -72,7 +72,7 @@ def step(given: Situation) -> Procedure[State]:
     if has_failures:
         switches.advance(situation)
     if not stopping.awaits_silent_nodes(situation):
-        buffering.sweep(situation)
+        sweep(situation)
     if situation.state.stop:  # Repairs let its last packets out. All other work waits for the start.
         return situation.state
     if not restarts.awaiting_a_rack(situation):

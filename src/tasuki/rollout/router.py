@@ -26,6 +26,7 @@ from tasuki.rollout.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, Step, link_ends
 from tasuki.rollout.sums import others_of, still_fits
+from tasuki.rollout.sweeps import unswept_nodes
 
 MOST_BYTECODE_PPS = 10_000
 
@@ -229,7 +230,7 @@ class Router:
             keepers=custody.keepers_for(situation, state.current(deployment.id), release),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
             loading=counted_on(situation, deployment, release) & release.switches.union(routing.entries),
-            unswept=buffering.unswept_nodes(situation, deployment.id, routing),
+            unswept=unswept_nodes(situation, deployment.id, routing),
         )
 
     def _scheduled(self, situation: Situation, release: Release, job: RouteJob) -> RouteJob | None:
