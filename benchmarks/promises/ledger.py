@@ -160,6 +160,7 @@ class Ledger:
             read={"version": entries["version"], "revision": entries["revision"], "rows": self._rows},
             live_version=live,
             ends=self._racks[:2],
+            racks=self._racks,
             tenant_mtu_bytes=mtu_bytes,
             status_read=status.times,
             packets=self._send_packets(mtu_bytes) if live else [],

@@ -10,8 +10,9 @@ import pytest
 from benchmarks.promises import doctor, errands
 from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
-from benchmarks.promises.verdicts import PROMISES, arrays, order
+from benchmarks.promises.verdicts import PROMISES, arrays, entries, order
 from benchmarks.promises.verdicts.evidence import Evidence
+from benchmarks.promises.verdicts.packets import counts_keep_up, live_means_live, overestimates_have_a_cause
 
 NAMES = (TALLY, WRITTEN, "probe.pulse", "probe.scratch")
 SWITCHES = ("s0", "s1", "s2", "s3")
@@ -141,3 +142,49 @@ def test_a_host_that_no_reading_showed_may_lose_counts_if_that_is_reported():
     record = faultless_record()
     doctor.lose_counts_between_readings(record, is_a_host=True, is_named=True)
     assert arrays.counters_keep_count(Evidence(record)).breaches == []
+
+
+def wrongly_given_up(*racks):
+    record = faultless_record()
+    times = {"at": 20, "struck": 20, "given_up": 30, "until": 50}
+    record.notes["fault"].append({"role": "machine", "how": "pause", "names": racks, **times})
+    return record
+
+
+@pytest.mark.parametrize(("live_from", "is_allowed"), [(10, False), (25, True)])
+def test_a_machine_that_was_wrongly_given_up_runs_nothing_older_than_at_its_cut(live_from, is_allowed):
+    record = wrongly_given_up("rack0", "rack1")
+    versions = record.setup["streams"][0]["versions"]
+    versions["old"] = [flow | {"outcome": 7} for flow in versions["v"]]
+    record.notes["write"][0]["file"] = "old"
+    for reading in record.notes["statuses"]:
+        reading["rows"][TALLY]["live_version"] = 1 + (reading["ended"] >= live_from)
+    is_of_tally = record.sent["stream"][record.received["serial"]] == 0
+    record.received["outcome"][is_of_tally & (abs(record.received["at"] - 40) < 1)] = 7
+    assert bool(live_means_live(Evidence(record)).breaches) != is_allowed
+
+
+@pytest.mark.parametrize(("ports", "is_allowed"), [([2], True), ([1, 2], False), ([3], False)])
+def test_a_202_may_name_only_the_ports_that_a_fault_has_hit(ports, is_allowed):
+    record = wrongly_given_up("rack1")
+    record.notes["entry_write"][0] |= {"status": 202, "answer": {"unreachable_ports": ports}}
+    assert bool(entries.writes_are_live(Evidence(record)).breaches) != is_allowed
+
+
+@pytest.mark.parametrize(("until", "is_allowed"), [(53, True), (58, False)])
+def test_a_rack_that_was_wrongly_given_up_owes_its_deliveries_once_it_is_back(until, is_allowed):
+    record = wrongly_given_up("rack1")
+    rows = [each["rows"][TALLY] for each in record.notes["statuses"] if 20 <= each["ended"] <= until]
+    for row in rows:
+        row["delivered"] = rows[0]["delivered"]
+    assert bool(counts_keep_up(Evidence(record)).breaches) != is_allowed
+
+
+@pytest.mark.parametrize(("rack", "is_allowed"), [("rack0", True), ("rack1", False)])
+def test_only_what_entered_behind_a_cut_may_be_counted_a_minute_late(rack, is_allowed):
+    record = wrongly_given_up(rack)
+    record.notes["fault"][0] |= {"at": 5, "until": 75}
+    record.notes["statuses"][-1]["rows"]["probe.pulse"]["drops"] = {"switch_failure": 600}
+    sent = record.sent[record.received["serial"]]
+    record = Record(record.notes, record.sent, record.received[sent["stream"] != 2])
+    assert bool(overestimates_have_a_cause(Evidence(record)).breaches) != is_allowed

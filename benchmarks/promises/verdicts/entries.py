@@ -5,6 +5,7 @@ import numpy as np
 from ..probes import CONTROLLED
 from ..record import Note
 from .evidence import Evidence, Finding, spread
+from .reach import wrongly_named_ports
 
 ANSWERED_WITHIN_S = 5  # Beyond this a write has waited, even on a busy machine.
 OWN_DOING_S = 25  # The most that one undo or rotation excuses.
@@ -41,13 +42,15 @@ def writes_are_live(seen: Evidence) -> Finding:
             answered = {
                 shows: write["ended"] for shows, write in enumerate(writes, 2) if _is_live_at(write, port)
             }
-            before = np.searchsorted(list(answered.values()), seen.record.sent["at"][serials[ports == port]])
+            before = np.searchsorted(list(answered.values()), seen.informed_until[serials[ports == port]])
             oldest[ports == port] = np.array([1, *answered])[before]
-        oldest[seen.stayed_behind_a_cut[serials]] = 1
         newest = 1 + np.searchsorted([write["began"] for write in writes], seen.fates.arrived[serials])
         shown = seen.fates.count[serials]
         breaches += seen.bunches(serials[(shown > 0) & (shown < oldest)], "missed an answered write")
         breaches += seen.bunches(serials[shown > newest], "met a write that nobody had made")
+        stream = next(each for each in seen.streams if each["name"] == name)
+        racks = next(iter(stream["versions"].values()))[0]["ends"]
+        breaches += [line for write in writes for line in wrongly_named_ports(seen, write, racks)][:1]
         cases += len(serials)
     return Finding(cases, breaches)
 

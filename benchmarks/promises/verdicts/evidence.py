@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -10,7 +10,7 @@ import numpy as np
 
 from ..record import Note, Record
 from ..workload import DROPPED
-from .excuses import LAST_PACKETS_S, LEADERLESS_ROLES, Excuses, led_again_by
+from .excuses import FENCED_WITHIN_S, LAST_PACKETS_S, LEADERLESS_ROLES, Excuses, led_again_by
 
 FLIGHT_S = 2  # A packet that never arrived may have met a version submitted this long after it was sent.
 
@@ -209,12 +209,25 @@ class Evidence:
         return ports
 
     @cached_property
-    def stayed_behind_a_cut(self) -> np.ndarray:
-        """By serial: it entered and was to leave on a machine that the operator had wrongly said was off."""
-        at, found = self.record.sent["at"], np.zeros(len(self.record.sent), bool)
+    def informed_until(self) -> np.ndarray:
+        """By serial: what was said to be live by this time is the oldest that the packet may meet.
+
+        It is the time of sending. For a packet that stayed on a machine which the operator had wrongly said
+        was off, it is the start of that machine's cut.
+        """
+        at = self.record.sent["at"]
+        until = at.copy()
         for flow, serials in self._each_flow():
-            for start, end in self.excuses.wrongly_given_up(flow["ends"]):
-                found[serials] |= (start < at[serials]) & (at[serials] < end)
+            for cut in self.excuses.wrongly_given_up(flow["ends"]):
+                is_behind = (cut["given_up"] < at[serials]) & (at[serials] < cut["until"] + FENCED_WITHIN_S)
+                until[serials[is_behind]] = cut["at"]
+        return until
+
+    def with_an_end_at(self, racks: Collection[str], end: int) -> np.ndarray:
+        """By serial: it entered (`end` is 0) or was to leave (1) at one of these racks."""
+        found = np.zeros(len(self.record.sent), bool)
+        for flow, serials in self._each_flow():
+            found[serials] = flow["ends"][end] in racks
         return found
 
     @cached_property
@@ -233,13 +246,13 @@ class Evidence:
 
     def _match(self, stream: Note, serials: np.ndarray, outcome: np.ndarray, fates: Fates) -> None:
         sent, writes = self.record.sent[serials], self.versions(stream["name"])
-        oldest = np.searchsorted(self.live_at(stream["name"]), sent["at"]) - 1
+        informed_until = self.informed_until[serials]
+        oldest = np.searchsorted(self.live_at(stream["name"]), informed_until) - 1
         newest = np.searchsorted([write["began"] for write in writes], fates.arrived[serials]) - 1
         reachable, ports = np.zeros_like(oldest), self.entry_ports[serials]
         for port in np.unique(ports).tolist():
             said = self._first_said(stream["name"], "reachable_version", port)
-            reachable[ports == port] = np.searchsorted(said, sent["at"][ports == port]) - 1
-        oldest[self.stayed_behind_a_cut[serials]] = reachable[self.stayed_behind_a_cut[serials]] = 0
+            reachable[ports == port] = np.searchsorted(said, informed_until[ports == port]) - 1
         for start, end in self.holds(stream["name"]):
             while_held = (start < fates.arrived[serials]) & (fates.arrived[serials] < end)
             newest[while_held] = sum(write["began"] < start for write in writes) - 1

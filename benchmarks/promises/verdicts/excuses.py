@@ -138,15 +138,10 @@ class Excuses:
         failures = self.failures_around(start, end)
         return [each for each in failures if each["how"] != "pause" or each.get("given_up", math.inf) < end]
 
-    def wrongly_given_up(self, ends: Collection[str | None]) -> list[tuple[float, float]]:
-        """When both ends of a flow ran on behind a cut, although the operator had said that they were off."""
-        return [
-            (failure["given_up"], failure["until"] + FENCED_WITHIN_S)
-            for failure in self.failures
-            if "given_up" in failure
-            and failure["how"] == "pause"
-            and set(ends) - {None} <= set(failure["names"])
-        ]
+    def wrongly_given_up(self, racks: Collection[str | None] = ()) -> list[Note]:
+        """The cuts behind which all these racks ran on, although the operator said that they were off."""
+        cuts = (each for each in self.failures if "given_up" in each and each["how"] == "pause")
+        return [cut for cut in cuts if set(racks) - {None} <= set(cut["names"])]
 
     def not_yet_given_up(self, racks: Collection[str | None]) -> list[tuple[float, float]]:
         """When a machine with one of these racks held `live_version` back, before it was given up."""

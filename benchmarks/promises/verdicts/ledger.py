@@ -12,6 +12,8 @@ from ..ledger import ANSWER_WITHIN_S, LEDGER, TABLES
 from ..programs import WRITING_TABLES
 from ..record import Note
 from .evidence import Evidence, Finding
+from .excuses import FENCED_WITHIN_S
+from .reach import wrongly_named_ports
 
 Cell = tuple[str, int]  # A table and a key.
 Rows = dict[Cell, int]
@@ -198,6 +200,7 @@ def entries_follow_their_rules(seen: Evidence) -> Finding:
     for step in steps:
         which = f"{step['action']} at {seen.record.when(step['began'])}"
         flaws = model.take(step, may_be_refused=seen.is_refused_for_a_drained_rack(step))
+        flaws += wrongly_named_ports(seen, step, step.get("racks", []))
         breaches += [f"{which} {flaw}" for flaw in flaws]
     return Finding(len(steps), breaches, f"{model.version} versions")
 
@@ -216,6 +219,7 @@ def packets_meet_the_entries(seen: Evidence) -> Finding:
         model.take(step)
         states.append([(shown, number == model.version) for number, shown in model.serving.items()])
     began, arrivals, breaches, cases = [step["began"] for step in steps], _arrivals(seen), [], 0
+    floors = [0]  # The oldest state that a packet may meet, after so many steps.
     first_missed = None  # Of the writes that were answered without the packets' port, since one had it.
     for index, step in enumerate(steps):
         if 1 in _named_ports(step):
@@ -223,8 +227,10 @@ def packets_meet_the_entries(seen: Evidence) -> Finding:
         elif step["action"] == "write" and step["status"] in (200, 202):
             first_missed = None
         oldest = first_missed - 1 if first_missed else index
-        for start, end in seen.excuses.wrongly_given_up(step["ends"]) if "ends" in step else ():
-            oldest = 0 if start < step["ended"] < end else oldest
+        floors.append(oldest)
+        for cut in seen.excuses.wrongly_given_up(step["ends"]) if "ends" in step else ():
+            if cut["given_up"] < step["ended"] < cut["until"] + FENCED_WITHIN_S:
+                oldest = floors[sum(each["ended"] < cut["at"] for each in steps)]
         for packet in step["packets"]:
             for arrival in (each for each in arrivals[packet["serial"]] if not each["is_icmp"]):
                 cases += 1

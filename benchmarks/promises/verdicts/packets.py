@@ -310,6 +310,7 @@ def overestimates_have_a_cause(seen: Evidence) -> Finding:
     """A failure or a cut lets `switch_failure` be too high by the packets of its own time, and by no others.
 
     That holds for each reading's total, and for each rise against the packets of the last minute.
+    What entered a machine that was wrongly given up is dropped on its return, and belongs to that minute.
     """
     breaches = []
     for life in seen.lives:
@@ -318,10 +319,15 @@ def overestimates_have_a_cause(seen: Evidence) -> Finding:
         in_doubt = np.zeros(len(serials), bool)
         for failure in seen.excuses.failures + seen.excuses.cuts:
             in_doubt |= (failure["at"] - COUNTS_LAG_S < times) & (times < failure["back"])
-        times, highest, previous_at = times[in_doubt | (seen.fates.copies[serials] == 0)], 0, -np.inf
+        is_missing, dropped_at = seen.fates.copies[serials] == 0, times.copy()
+        for cut in seen.excuses.wrongly_given_up():
+            was_held = is_missing & seen.with_an_end_at(cut["names"], 0)[serials] & (cut["at"] < times)
+            dropped_at[was_held] = np.maximum(times[was_held], cut["until"])
+        dropped_at = np.sort(dropped_at[in_doubt | is_missing])
+        times, highest, previous_at = times[in_doubt | is_missing], 0, -np.inf
         for row in life.readings:
             count, in_all = row["drops"].get("switch_failure", 0), np.searchsorted(times, row["ended"])
-            lately = in_all - np.searchsorted(times, previous_at - COUNTED_WITHIN_S)
+            lately = in_all - np.searchsorted(dropped_at, previous_at - COUNTED_WITHIN_S)
             if sum(row["drops"].values()) > in_all or count - highest > lately:
                 shown = f"{row['drops']} at {seen.record.when(row['ended'])}, after {highest}"
                 breaches.append(f"{life.name}: {shown}; {in_all} were in doubt, and {lately} lately")
@@ -358,12 +364,24 @@ def counts_keep_up(seen: Evidence) -> Finding:
     for life in seen.lives:
         due = _set_out(seen, life.stream, _must_be_counted(seen, life))
         breaches += _behind(seen, life, "drops", due, [sum(row["drops"].values()) for row in life.readings])
-        own = seen.sent_between(life.stream, life.live, life.end)
-        due = np.sort(seen.fates.arrived[own[seen.fates.copies[own] > 0]])
-        crashes = (f for f in seen.excuses.crashes_around(life.live, life.end) if f["role"] != "switch")
-        due = due[due < min((crash["at"] for crash in crashes), default=np.inf) - COUNTS_LAG_S]
+        due = _deliveries_due(seen, life)
         breaches += _behind(seen, life, "deliveries", due, [row["delivered"] or 0 for row in life.readings])
     return Finding(len(seen.readings), breaches)
+
+
+def _deliveries_due(seen: Evidence, life: Life) -> np.ndarray:
+    """When each was made, in order. A rack that was wrongly given up tells of its last ones on its return."""
+    own = seen.sent_between(life.stream, life.live, life.end)
+    own = own[seen.fates.copies[own] > 0]
+    due, last = seen.fates.arrived[own], np.inf
+    for crash in (f for f in seen.excuses.crashes_around(life.live, life.end) if f["role"] != "switch"):
+        since = crash["at"] - COUNTS_LAG_S
+        if crash["how"] == "pause":
+            is_unheard = seen.with_an_end_at(crash["names"], 1)[own] & (since <= due)
+            due[is_unheard] = np.maximum(due[is_unheard], crash["until"])
+        else:
+            last = min(last, since)
+    return np.sort(due[due < last])
 
 
 def _behind(seen: Evidence, life: Life, what: str, due: np.ndarray, counts: list[int]) -> list[str]:

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from ..record import Note
 from .evidence import Evidence, Finding, Life
 from .requests import LIVE_WITHIN_S
 
@@ -38,10 +39,24 @@ def _named_for_no_reason(seen: Evidence, life: Life) -> list[str]:
     flows = (flow for each in seen.streams[life.stream]["versions"].values() for flow in each)
     racks, breaches = {flow.get("port"): flow["ends"][0] for flow in flows}, []
     for row in (row for row in life.readings if row.get("unreachable_ports")):
-        since = row["asked"] - NAMED_FOR_S
-        hit = {name for each in seen.excuses.failures_around(since, row["ended"]) for name in each["names"]}
-        hit = hit.union(*(cut["cut"]["nodes"] for cut in seen.excuses.out_of_reach(since, row["ended"])))
         for port in racks.keys() & row["unreachable_ports"]:
-            if racks[port] not in hit and not seen.excuses.is_stopped(since, row["ended"]):
+            if not _may_be_unreachable(seen, racks[port], row["asked"], row["ended"]):
                 breaches.append(f"{life.name}: port {port} was named at {seen.record.when(row['asked'])}")
     return breaches
+
+
+def wrongly_named_ports(seen: Evidence, write: Note, racks: list[str]) -> list[str]:
+    """One line for each port in a 202 whose rack no fault had hit. `racks` are those of ports 1, 2 and on."""
+    named = write["answer"].get("unreachable_ports", ()) if write["status"] == 202 else ()
+    return [
+        f"the 202 of {seen.record.when(write['ended'])} named port {port}, which was in reach"
+        for port in named
+        if not _may_be_unreachable(seen, dict(enumerate(racks, 1)).get(port), write["began"], write["ended"])
+    ]
+
+
+def _may_be_unreachable(seen: Evidence, rack: str | None, asked: float, answered: float) -> bool:
+    since = asked - NAMED_FOR_S
+    hit = {name for each in seen.excuses.failures_around(since, answered) for name in each["names"]}
+    hit = hit.union(*(cut["cut"]["nodes"] for cut in seen.excuses.out_of_reach(since, answered)))
+    return rack in hit or seen.excuses.is_stopped(since, answered)
