@@ -13,6 +13,7 @@ KINDS = {
     "exact": ("exact", "exact", "exact", "exact"),
     "lpm": ("lpm",),
     "acl": ("ternary", "ternary", "ternary", "range"),
+    "firewall": ("ternary", "ternary", "ternary", "range"),
     "ternary": ("ternary", "ternary", "ternary", "ternary"),
     "range": ("range",),
 }
@@ -43,7 +44,7 @@ def full_table(
     )
     program = program_with_a_table(WIDTHS, keys, size)
     table = program.tables()["table"]
-    drawn = list(dict.fromkeys(tuple(_match(kind, key, random) for key in keys) for _ in range(size)))
+    drawn = list(dict.fromkeys(_row(kind, keys, random) for _ in range(size)))
     rows = [
         p4.Entry(match, (p4.Call("answer", (row,)),), table.has_priorities * (size + 1 - row))
         for row, match in enumerate(drawn, 1)
@@ -54,6 +55,16 @@ def full_table(
         for number in range(frame_count or min(4 * size, 4096))
     ]
     return program, entries, frames
+
+
+def _row(kind: str, keys: tuple[p4.Key, ...], random: Random) -> tuple[p4.Match, ...]:
+    """An `acl` soon has a row that matches any key. Each row of a `firewall` names a host or a small subnet."""
+    if kind != "firewall":
+        return tuple(_match(kind, key, random) for key in keys)
+    lengths = random.sample([random.randint(24, 32), random.choice([0, 8, 16, 24, 32])], 2)
+    masks = [(1 << 32) - (1 << 32 - length) for length in lengths]
+    addresses = (Masked(random.getrandbits(32) & mask, mask) for mask in masks)
+    return *addresses, *(_match("acl", key, random) for key in keys[2:])
 
 
 def _match(kind: str, key: p4.Key, random: Random) -> p4.Match:
