@@ -60,7 +60,7 @@ sanitize: install
 	rm -rf $(SANITIZED) && mkdir -p $(SANITIZED) && cp -r src/tasuki $(SANITIZED)
 	$(CC) -shared -fPIC -g -O1 -Wall -Wextra -Werror -fsanitize=address,undefined -fno-sanitize-recover=all \
 		-I"$$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("include"))')" \
-		src/tasuki/emulator/engine/native/*.c -o $(SANITIZED)/tasuki/emulator/engine/_native.*.so
+		$(filter src/tasuki/emulator/engine/native/%.c,$(NATIVE)) -o $(SANITIZED)/tasuki/emulator/engine/_native.*.so
 	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
 		ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(SANITIZED) TASUKI_FUZZ=$(FUZZ) \
 		$(BIN)/pytest --capture=sys --numprocesses auto --maxprocesses 4 --dist worksteal \

@@ -8,7 +8,7 @@ against `tasuki.forwarding.packets.PacketLoop`.
 segment                  what a switch holds: start here
 codegen, bytecode        a program into instructions
 jit                      instructions into machine code
-tables, indexes, memory  entries and counters, as words that the machine reads
+tables, keys, memory     entries and counters, as words that the machine reads
 cells, buckets           registers and meters, and what an edit does to them
 planes                   a well-filled register's cells, packed for another switch
 replica, direct          writes to those entries, and each row's counts

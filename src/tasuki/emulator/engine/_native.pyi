@@ -4,14 +4,23 @@ from mmap import mmap
 
 LANES: int
 MAX_OUTPUT_BYTES: int
-TABLE_BYTES: int
 WORKSPACE_BYTES: int
+
+def build_index(table: memoryview, shape: tuple[int, int, int], seed: int, /) -> tuple[int, int, bytes]:
+    """Return the kind of index for a table of a bank, its number of parts, and the index."""
+
+def limit_vectors(bits: int, /) -> int:
+    """Have this process use no wider vectors, as on an older processor. Return the bits that it now uses."""
 
 class MachineCode:
     """Starts empty. Machines run their bytecode until it is installed, which may be while they run."""
 
     @property
     def installed(self) -> bool: ...
+    @property
+    def interpreted_runs(self) -> int:
+        """How often its machines have run their bytecode, for up to `LANES` packets each time."""
+
     def install(self, text: bytes, /) -> None:
         """`text` is trusted to be the translation of those machines' bytecode. Only the first counts."""
 

@@ -202,30 +202,6 @@ static PyObject *sort_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *hash_table(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *given;
-    u64 row_words, key_words, start, stop, seed, size = 2, *table = NULL;
-    if (!PyArg_ParseTuple(arguments, "YKKKKK", &given, &row_words, &key_words, &start, &stop, &seed))
-        return NULL;
-    if (start > stop || row_words < 2 * key_words || stop * row_words > PyByteArray_GET_SIZE(given) / sizeof(u64))
-        return PyErr_Format(PyExc_ValueError, "there are no such rows");
-    while (size / 2 <= stop - start)
-        size *= 2;
-    PyObject *made = zeroed(size, &table);
-    for (u64 number = start; made && number < stop; number++) {
-        const u64 *values = (const u64 *)PyByteArray_AS_STRING(given) + number * row_words + key_words;
-        u64 state = seed, at;
-        for (u64 i = 0; i < key_words; i++) {
-            Number product = (Number)(state ^ values[i]) * 0x9E3779B97F4A7C15;
-            state = product >> 64 ^ product;
-        }
-        for (at = state & (size - 1); table[at];)
-            at = (at + 1) & (size - 1);
-        table[at] = state >> 32 << 32 | (number + 1);
-    }
-    return made;
-}
-
 static struct PyModuleDef module = {
     PyModuleDef_HEAD_INIT,
     .m_name = "tasuki.emulator.engine._packing",
@@ -233,7 +209,6 @@ static struct PyModuleDef module = {
         {"pack_changes", pack_changes, METH_VARARGS, NULL},
         {"sort_rows", sort_rows, METH_VARARGS, NULL},
         {"pack_rows", pack_rows, METH_VARARGS, NULL},
-        {"hash_table", hash_table, METH_VARARGS, NULL},
         {0},
     },
 };

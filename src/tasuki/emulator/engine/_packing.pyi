@@ -25,8 +25,3 @@ def pack_rows(
     columns: bytes, layout: object, rows: memoryview, ranks: memoryview, ids: memoryview, /
 ) -> bool:
     """Lay out the items of a decompressed chunk. Return False if one is unusual."""
-
-def hash_table(
-    rows: bytearray, row_words: int, key_words: int, start: int, stop: int, seed: int, /
-) -> bytearray:
-    """Return what `indexes._hash_table` does for some rows with one mask."""

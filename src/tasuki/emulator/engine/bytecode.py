@@ -9,6 +9,7 @@ code from the first use of an array to its last is a *zone*, which packets go th
 """
 
 import enum
+import itertools
 import math
 import struct
 from array import array
@@ -38,7 +39,7 @@ T = TypeVar("T")
 
 
 class Opcode(enum.IntEnum):
-    """In the order of native/machine.c."""
+    """In the order of native/machine.h."""
 
     END = 0
     ADD = enum.auto()
@@ -121,7 +122,7 @@ class Assembler:
         self._jumps: list[tuple[int, Label]] = []
         self._constant_slots: dict[tuple[int, ...], int] = {(0,) * LANES: ZERO}
         self._next_temporary = _FIRST_TEMPORARY
-        self._placed_at = 0
+        self._placed: list[Label] = []
         self.effort = 0
 
     def check_effort(self, instructions: int) -> None:
@@ -204,13 +205,12 @@ class Assembler:
 
     def place(self, label: Label) -> None:
         """Drops a jump to the very next instruction."""
-        if (
-            self._jumps
-            and self._jumps[-1] == (len(self._code) - 1, label)
-            and self._placed_at < len(self._code)
-        ):
+        while self._jumps and self._jumps[-1] == (len(self._code) - 1, label):
             del self._jumps[-1], self._code[-1]
-        label.address = self._placed_at = len(self._code)
+        label.address = len(self._code)
+        for beyond in itertools.takewhile(lambda each: each.address > label.address, reversed(self._placed)):
+            beyond.address = label.address
+        self._placed.append(label)
 
     def finish(self) -> "array[int]":
         _within(len(self._code), _MAX_INSTRUCTIONS, "instructions")

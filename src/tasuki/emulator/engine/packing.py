@@ -3,16 +3,13 @@
 Each function gives up where a row is unusual. The caller then lays the rows out one by one.
 """
 
-import random
 from array import array
-from bisect import bisect_right
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
 from tasuki.emulator.engine import _packing
-from tasuki.emulator.engine.indexes import Group, Index, are_few_groups, index_of_groups
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
 from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.entries import items
@@ -30,7 +27,6 @@ class LaidOut(NamedTuple):
     rows: bytes | bytearray
     ranks: bytes
     cells: "array[int]"
-    row_index: Index
 
 
 class Packer:
@@ -66,25 +62,9 @@ class Packer:
             yield words, count
 
     def lay_out(self, packed: PackedItems) -> LaidOut | None:
-        """The table has no priorities. So its rows of one rank have one mask, and are one group."""
-        key_words, row_words = self._form.key.words, self.change_words - CHANGE_HEAD_WORDS
-        if not (self._is_usual and (in_order := self._rows_by_rank(packed))):
+        """The table has no priorities. So a row's rank is the length of its prefix."""
+        if not self._is_usual:
             return None
-        rows, ranks, cells = in_order
-        groups, start, places = [], 0, memoryview(ranks).cast("Q")
-        while start < len(places):
-            stop = bisect_right(places, -(places[start] >> 32), start, key=lambda word: -(word >> 32))
-            mask = rows[start * row_words * WORD_BYTES : (start * row_words + key_words) * WORD_BYTES]
-            seed = random.getrandbits(WORD_BITS)
-            table = _packing.hash_table(rows, row_words, key_words, start, stop, seed)
-            groups.append(Group(start, seed, int.from_bytes(mask, "little"), array("Q", table)))
-            start = stop
-        if not are_few_groups(len(groups), len(places)):
-            return None
-        return LaidOut(rows, bytes(ranks), array("Q", cells), index_of_groups(groups, self._form.key))
-
-    def _rows_by_rank(self, packed: PackedItems) -> tuple[bytearray, bytes, bytes] | None:
-        """Return the rows with the highest rank first, their ranks, and their ids if they are counted."""
         count, row_words, start = len(packed), self.change_words - CHANGE_HEAD_WORDS, 0
         rows, ranks, ids = (bytearray(count * words * WORD_BYTES) for words in (row_words, 1, 1))
         for chunk in packed.chunks:
@@ -97,4 +77,4 @@ class Packer:
             start += chunk.count
         slot_word = self.data_word - CHANGE_HEAD_WORDS if self._form.has_counter else row_words
         _packing.sort_rows(rows, ranks, ids, slot_word)
-        return rows, bytes(ranks), bytes(ids) if self._form.has_counter else b""
+        return LaidOut(rows, bytes(ranks), array("Q", ids if self._form.has_counter else b""))

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from tasuki.emulator.engine.indexes import KeyLayout
+from tasuki.emulator.engine.keys import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
 from tasuki.p4 import Call, Table, is_added
 

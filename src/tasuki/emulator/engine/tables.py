@@ -1,4 +1,4 @@
-"""Lays a segment's entries out as the words of a bank, which native/lookup.c reads.
+"""Lays a segment's entries out as the words of a bank, which native/indexes/ reads and indexes.
 
 Code knows only a table's *shape*: how many words its key and its rows' data have. It assembles the key,
 and is handed the data of the winning row. So rows and indexes can change without any change of code.
@@ -14,11 +14,13 @@ An entry is always one row: a word of mask or of lower bound for each word of th
 upper bound for each, and then its data.
 """
 
+import random
 from array import array
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
+from tasuki.emulator.engine._native import build_index
 from tasuki.emulator.engine.direct import RowCounters
-from tasuki.emulator.engine.indexes import Row, build_index, pad_to_cache_line
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
 from tasuki.emulator.engine.packing import LaidOut, Packer
 from tasuki.emulator.engine.row_format import RowFormat
@@ -26,6 +28,15 @@ from tasuki.entries.packed import PackedRows
 from tasuki.p4 import Call, Entries, Entry, Masked, Table, state_id
 
 _HALF_WORD_MASK = (1 << 32) - 1
+_LINE_WORDS = 8
+
+
+class Row(NamedTuple):
+    """`first` holds masks and lower bounds, and `second` values and upper bounds, laid out as the key is."""
+
+    first: int
+    second: int
+    data: int
 
 
 def lay_out(
@@ -62,7 +73,7 @@ def _rows(form: RowFormat, entries: Sequence[Entry], orders: Sequence[int], word
                 data = form.with_row_id(data, state_id(entry.match, entry.priority, form.key_changes))
             rows.append(Row(*bounds, data))
             ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | orders[number])
-    return LaidOut(_as_bytes(form, rows), ranks.tobytes(), cells, build_index(rows, form.key))
+    return LaidOut(_as_bytes(form, rows), ranks.tobytes(), cells)
 
 
 def _as_bytes(form: RowFormat, rows: Sequence[Row]) -> bytes:
@@ -89,12 +100,14 @@ def _append_table(form: RowFormat, laid_out: LaidOut, miss_data: int, words: "ar
     """Append a table to the bank, and return its address."""
     key, address = form.key, len(words)
     upper_bounds = (1 << key.words * WORD_BITS) - (1 << key.masked_words * WORD_BITS)
-    index = laid_out.row_index
-    words.extend((index.kind, index.parts, len(laid_out.ranks) // WORD_BYTES))
+    words.extend((0, 0, len(laid_out.ranks) // WORD_BYTES))
     for field in key.ranges:
         words.extend([0] * (words_for(field.bits) - 1) + [1])
     words.frombytes(laid_out.rows)
     words.frombytes(_as_bytes(form, [Row(0, upper_bounds, miss_data)]))
-    pad_to_cache_line(words)
-    words.extend(index.words)
+    words.extend([0] * (-len(words) % _LINE_WORDS))
+    # A tenant who cannot know the seed cannot choose keys that collide.
+    kind, parts, index = build_index(memoryview(words)[address:], form.shape, random.getrandbits(WORD_BITS))
+    words[address], words[address + 1] = kind, parts
+    words.frombytes(index)
     return address

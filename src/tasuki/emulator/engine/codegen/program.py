@@ -25,7 +25,7 @@ from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
 from tasuki.emulator.engine.direct import RowCounters
-from tasuki.emulator.engine.indexes import KeyLayout
+from tasuki.emulator.engine.keys import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
 from tasuki.emulator.engine.row_format import Argument, RowFormat, Shape, arguments_of
 from tasuki.fabric import CARRIED_HEADER_PREFIX
@@ -212,7 +212,7 @@ class _ProgramCode:
         dispatches = len(sequels) > 1
         call_words = dispatches + max(sum(words_for(a.bits) for a in sequel.arguments) for sequel in sequels)
         widths = [self._storage.stored(key.field).bits for key in table.keys]
-        layout = KeyLayout.of(widths, [key.kind == "range" for key in table.keys])
+        layout = KeyLayout.of(widths, [key.kind for key in table.keys])
         form = RowFormat.of(table, layout, branches, call_words)
         data = self._code.arguments(max(layout.words, 1 + form.shape.data_words, 1 + call_words))
         call = data[table.direct_counter is not None :]
@@ -248,7 +248,7 @@ class _ProgramCode:
 
     def _assemble_key(self, table: p4.Table, layout: KeyLayout, first_slot: int) -> None:
         """A field of an invalid header is matched as 0."""
-        for key, place in zip(table.keys, layout.fields, strict=True):
+        for key, place in sorted(zip(table.keys, layout.fields, strict=True), key=lambda each: each[1]):
             value: Value = self._storage.stored(key.field)
             if key.field.name != p4.VALID:
                 ones_if_valid = apply("-", 0, self._storage.is_valid(key.field.header))

@@ -1,10 +1,13 @@
 """Turns a segment's bytecode into machine code.
 
 ```
-translate   bytecode into LLVM IR, with every check that keeps a program in its own memory
-function    the text of one LLVM function
-backend     LLVM IR into machine code. Only this uses LLVM, which never runs in a switch's own process.
-cache       what has been compiled on this machine, sealed so that nobody else can add to it
+translate     bytecode into LLVM IR for 16 packets at once: how lanes part and meet
+flow          the bytecode's basic blocks and live slots
+instructions  the IR of one block
+function      the text of one LLVM function
+backend       LLVM IR into machine code. Only this uses LLVM, which never runs in a switch's own process.
+linking       an object file into bytes that run anywhere
+cache         what has been compiled on this machine, sealed so that nobody else can add to it
 ```
 """
 

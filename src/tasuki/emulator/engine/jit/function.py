@@ -2,16 +2,24 @@
 
 import itertools
 
-Operand = str | int
-"""The name of a value, or a constant. Unless a method says otherwise, it is a 64-bit word."""
+from tasuki.emulator.engine._native import LANES
 
-FAULT = "fault"
-"""The label at which a packet is given up."""
+Operand = str | int
+"""The name of a value, or a constant. It is a 64-bit word in each lane that the code works on."""
+
+_VECTOR = f"<{LANES} x i64>"
+_LANE_BITS = "<" + ", ".join(f"i64 {1 << lane}" for lane in range(LANES)) + ">"
 
 
 class Function:
+    """Code works on all lanes at once, or while `lane` names a lane's number, on that alone.
+
+    A *set of lanes* is one 64-bit word, with a bit for each.
+    """
+
     def __init__(self) -> None:
         self.lines: list[str] = []
+        self.lane: str | None = None
         self._numbers = itertools.count()
 
     def do(self, instruction: str) -> None:
@@ -23,46 +31,53 @@ class Function:
         self.lines.append(f"{name} = {instruction}")
         return name
 
-    def op(self, operator: str, a: Operand, b: Operand) -> str:
-        return self.let(f"{operator} i64 {a}, {b}")
+    # Control
+
+    def place(self, label: str) -> None:
+        """After a branch, the `br` here starts a nameless block, which nothing reaches and LLVM drops."""
+        self.lines += (f"br label %{label}", f"{label}:")
+
+    def jump_if(self, condition: str, label: str) -> None:
+        following = f"on{next(self._numbers)}"
+        self.lines += (f"br i1 {condition}, label %{label}, label %{following}", f"{following}:")
+
+    # Operands
+
+    def op(self, operator: str, a: Operand, b: Operand) -> Operand:
+        if b == 0 and operator not in ("and", "mul"):
+            return a
+        return self.let(f"{operator} {self._typed(a)}, {self._text(b)}")
 
     def compare(self, predicate: str, a: Operand, b: Operand) -> str:
-        """Returns a condition, which has one bit."""
-        return self.let(f"icmp {predicate} i64 {a}, {b}")
+        """Returns a condition, which has one bit in each lane."""
+        return self.let(f"icmp {predicate} {self._typed(a)}, {self._text(b)}")
 
     def select(self, condition: str, then: Operand, otherwise: Operand) -> str:
-        return self.let(f"select i1 {condition}, i64 {then}, i64 {otherwise}")
+        kind = "i1" if self.lane else f"<{LANES} x i1>"
+        return self.let(f"select {kind} {condition}, {self._typed(then)}, {self._typed(otherwise)}")
 
-    def at(self, pointer: str, offset: Operand, unit: str = "i64") -> str:
-        """Returns the pointer, moved on by so many units."""
-        return self.let(f"getelementptr {unit}, ptr {pointer}, i64 {offset}")
+    def load(self, slot: int) -> str:
+        return self.let(f"load {'i64' if self.lane else _VECTOR}, ptr {self._address(slot)}, align 8")
 
-    def load(self, pointer: str, kind: str = "i64") -> str:
-        return self.let(f"load {kind}, ptr {pointer}")
+    def store(self, slot: int, word: Operand) -> None:
+        self.do(f"store {self._typed(word)}, ptr {self._address(slot)}, align 8")
 
-    def store(self, pointer: str, word: Operand) -> None:
-        self.do(f"store i64 {word}, ptr {pointer}")
+    # Sets of lanes
 
-    def add_to(self, pointer: str, amount: Operand) -> None:
-        self.store(pointer, self.op("add", self.load(pointer), amount))
+    def lanes_where(self, condition: str) -> str:
+        return self.let(f"zext i{LANES} {self.let(f'bitcast <{LANES} x i1> {condition} to i{LANES}')} to i64")
 
-    def load_byte(self, pointer: str) -> str:
-        return self.let(f"zext i8 {self.load(pointer, 'i8')} to i64")
+    def is_among(self, lanes: str) -> str:
+        """Returns a condition that holds in these lanes."""
+        first = self.let(f"insertelement {_VECTOR} zeroinitializer, i64 {lanes}, i64 0")
+        each = self.let(f"shufflevector {_VECTOR} {first}, {_VECTOR} poison, <{LANES} x i32> zeroinitializer")
+        return self.compare("ne", self.op("and", each, _LANE_BITS), 0)
 
-    def store_byte(self, pointer: str, word: Operand) -> None:
-        self.do(f"store i8 {self.let(f'trunc i64 {word} to i8')}, ptr {pointer}")
+    def _address(self, slot: int) -> str:
+        return self.let(f"getelementptr [{LANES} x i64], ptr %slots, i64 {slot}, i64 {self.lane or 0}")
 
-    def load_big_endian(self, pointer: str) -> str:
-        return self._swapped(self.let(f"load i64, ptr {pointer}, align 1"))
+    def _text(self, word: Operand) -> str:
+        return f"splat (i64 {word})" if isinstance(word, int) and not self.lane else str(word)
 
-    def store_big_endian(self, pointer: str, word: Operand) -> None:
-        self.do(f"store i64 {self._swapped(word)}, ptr {pointer}, align 1")
-
-    def require(self, condition: str) -> None:
-        """Goes on only where the condition holds."""
-        label = f"fine{next(self._numbers)}"
-        self.do(f"br i1 {condition}, label %{label}, label %{FAULT}")
-        self.do(f"{label}:")
-
-    def _swapped(self, word: Operand) -> str:
-        return self.let(f"call i64 @llvm.bswap.i64(i64 {word})")
+    def _typed(self, word: Operand) -> str:
+        return f"{'i64' if self.lane else _VECTOR} {self._text(word)}"

@@ -1,12 +1,13 @@
-/* Bit vectors, as in ../indexes.py, that rows can be added to and taken from one at a time.
+/* Bit vectors, as in indexes/layout.h, that rows can be added to and taken from one at a time.
  *
  * A row has a *slot*. For each value of some nibbles of the key, a vector has a bit for each slot whose row allows
  * that value. Vectors come in blocks of 512 slots, and the nibbles that most rows care about are tried first.
  */
 #pragma once
+#include "indexes/layout.h"
 #include "records.h"
 
-enum { MOST_NIBBLES = 128, VECTOR_WORDS = 8, BLOCK_SLOTS = 64 * VECTOR_WORDS, EVERY_VALUE = 0xFFFF };
+enum { MOST_NIBBLES = 128, VECTOR_WORDS = 8, BLOCK_SLOTS = 64 * VECTOR_WORDS };
 
 typedef u64 Vector __attribute__((vector_size(VECTOR_WORDS * sizeof(u64)), aligned(8)));
 
@@ -29,18 +30,6 @@ typedef struct {
 
 static inline Block *block_of(const Filters *self, size_t slot) {
     return ((Block **)self->blocks.bytes)[slot / BLOCK_SLOTS];
-}
-
-/* Returns a bit for each value of a nibble that a row allows. Of a range, only the top word says anything. */
-static inline u32 allowed_values(const Table *table, const u64 *row, u32 position) {
-    u64 word = position / 64, first = row[word] >> position % 64, second = row[table->key_words + word] >> position % 64;
-    bool is_range = word >= table->masked_words;
-    if (is_range && !(table->rows - table->key_words)[word])
-        return EVERY_VALUE;
-    u32 allowed = 0;
-    for (u64 value = 0; value < 16; value++)
-        allowed |= (is_range ? (value - first) % 16 <= second - first : !((value & first) ^ second % 16)) << value;
-    return allowed;
 }
 
 static inline u32 take_slot(Filters *self, const Table *table) {
@@ -93,7 +82,7 @@ static inline bool filter(const Filters *self, const Block *block, const u64 *ke
     *left = block->taken;
     for (size_t i = 0; i < self->nibble_count && self->nibbles[i].cares; i++) {
         const Nibble *nibble = &self->nibbles[i];
-        *left &= block->allowing[nibble->index][key[nibble->position / 64] >> nibble->position % 64 & 15];
+        *left &= block->allowing[nibble->index][key[nibble->position / 64 * LANES] >> nibble->position % 64 & 15];
         u64 any = 0;
         for (int word = 0; i % 4 == 3 && word < VECTOR_WORDS; word++)
             any |= (*left)[word];

@@ -7,7 +7,8 @@
  *   - the bank has a power of two of words, addresses wrap round, and tables are checked as they are opened;
  *   - the code, regions, frames and outputs are checked on each access, and a miss drops the packet.
  *
- * Once the same code has been translated to machine code (../jit), packets go through that, one at a time.
+ * Once the same code has been translated to machine code (../jit), that takes the place of the interpreter
+ * in lanes/. It does only the arithmetic and the jumps itself, and calls the same `Operations` for the rest.
  */
 #pragma once
 #define PY_SSIZE_T_CLEAN
@@ -26,6 +27,12 @@ enum { MOST_KEY_WORDS = 4096 };
 /* The slots through which a packet's circumstances go in, and its verdict comes out. */
 enum { SLOT_ZERO, SLOT_PORT, SLOT_LENGTH, SLOT_NOW, SLOT_CURSOR, SLOT_CARRIED, SLOT_LIMIT, FIXED_SLOTS };
 
+enum {
+    END, ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, AND, OR, XOR, SHIFT_LEFT, SHIFT_RIGHT, SHIFT_SIGNED, EQUAL,
+    UNEQUAL, LESS, MOVE_IF, DEPOSIT, JUMP_EQUAL, JUMP_UNEQUAL, JUMP_LESS, SKIP, LOOKUP, FETCH, LOAD, STORE,
+    MARK, COUNT, TAKE, PUT, PUT_SLICE, PUT_PAYLOAD, CRC, SUM16, XOR32, IDENTITY, RANDOM, ESCAPE, SAVE, RESTORE,
+};
+
 typedef struct {
     u8 op, spare_bits;
     u16 d, a, b;
@@ -41,19 +48,15 @@ typedef struct {
     u16 masked_words, range_words, data_words;
 } Shape;
 
-/* `find` gives the data of the row that wins for a key. Once there are `written` rows, as of `revision`. */
+/* See indexes/layout.h. Once there are `written` rows, it is looked up as of `revision`. */
 typedef struct Rows Rows;
-typedef struct Table Table;
-typedef const u64 *Find(const Table *, const u64 *key);
-struct Table {
-    Find *find;
-    const u64 *rows, *index;
+typedef struct {
+    const u64 *rows, *index, *summarised;
     u32 row_count, parts, row_words;
-    u16 masked_words, key_words, data_words;
+    u16 kind, masked_words, key_words, data_words;
     Rows *written;
-    Find *find_in_bank;
     const u64 *revision, *ends; /* `ends` has, for each row in the bank, the first revision that does not meet it. */
-};
+} Table;
 
 /* An array of registers or counters. */
 typedef struct {
@@ -63,25 +66,48 @@ typedef struct {
 
 typedef u64 Slot[LANES];
 
-/* Writes move nine bytes at a time, hence the slack. */
-typedef struct {
-    size_t bits;
-    u8 bytes[MAX_OUTPUT_BYTES + 120];
-} Output;
+typedef struct Machine Machine;
+typedef struct Run Run;
 
+/* Does an instruction in some lanes, the lowest first. ../jit/translate.py lists the members of `Operations` too. */
+typedef void Operation(Run *, Instruction, u32 lanes);
+typedef struct {
+    Operation *look_up, *take, *put, *other;
+} Operations;
+
+/* Up to 16 packets on their way through the code. `frames` and `outputs` are addresses. */
+struct Run {
+    Operations operations;
+    Machine *machine;
+    Slot *slots;
+    u64 faults, padding; /* a bit for each lane whose packet is to be dropped */
+    Slot frames, frame_bytes, outputs, output_bits;
+};
+
+/* Writes move nine bytes at a time, hence an output's slack. Its size also spreads the outputs over the cache. */
 typedef struct {
     Slot slots[SLOT_COUNT];
-    Output outputs[LANES];
-    u8 input[MAX_OUTPUT_BYTES + 16]; /* machine code reads its frame here, in whole words */
+    Run run;
+    u8 outputs[LANES][MAX_OUTPUT_BYTES + 256];
 } Workspace;
 
+/* Runs a segment's code. False means that it did not end. */
+typedef bool Entry(Run *, Slot *, u32 lanes);
+
+/* What is compiled once for each size of the processor's vectors. */
+typedef struct {
+    Operations operations;
+    Entry *interpret;
+    u32 vector_bits;
+} Engine;
+extern const Engine PLAIN_ENGINE, AVX2_ENGINE, AVX512_ENGINE;
+
 /* A segment's machine code, shared by all its machines. It may arrive while they run, and then stays. */
-typedef struct Call Call;
-typedef bool Entry(Call *);
 typedef struct {
     PyObject_HEAD
     Entry *_Atomic entry;
     size_t length;
+    u64 interpreted_runs;
 } MachineCode;
 
 /* The twin of tasuki.forwarding.packets.Allowance. */
@@ -95,7 +121,7 @@ typedef struct {
     u64 depth, delay_us;
 } Queue;
 
-typedef struct {
+struct Machine {
     PyObject_HEAD
     Py_buffer code, zones, workspace, bank, *region_buffers;
     MachineCode *machine_code;
@@ -112,7 +138,7 @@ typedef struct {
     u64 turn, spell;       /* those of the loop in which it last ran */
     double turn_s, debt_s; /* its time in that turn, and in that spell beyond what its bytes have earned */
     u64 deferred_until;    /* the turn after the last in which it ran out of time */
-} Machine;
+};
 
 typedef struct {
     const u8 *bytes;
@@ -125,32 +151,12 @@ typedef struct {
     Frame frame;
 } Packet;
 
-/* All that machine code can reach while it runs one packet. ../jit/translate.py lists these words too. */
-struct Call {
-    u64 slots[FIXED_SLOTS];
-    const u8 *input;
-    u8 *output_bytes;
-    u64 output_bits;
-    const Table *tables;
-    const Region *regions;
-    Bank bank;
-    bool (*assist)(Call *, u64 opcode, u64 a, u64 b, u64 *words);
-    Machine *machine;
-    Output *output;
-    Frame frame;
-};
-
-/* A bit for each lane, and the same as a word of ones or of zeros for each. */
-typedef struct {
-    Slot words;
-    u32 bits;
-} LaneSet;
-
 /* No lane touches another's words, whichever slots overlap. */
 #define EVERY_LANE _Pragma("GCC ivdep") _Pragma("GCC unroll 4") for (u64 lane = 0; lane < LANES; lane++)
 #define LANES_IN(set) for (u32 left = (set), lane; left && (lane = __builtin_ctz(left), true); left &= left - 1)
 
 #if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__)
+#define HAS_WIDE_ENGINES
 #define WITH_WIDEST_VECTORS __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
 #else
 #define WITH_WIDEST_VECTORS
@@ -167,10 +173,13 @@ void machine_run_copy(Machine *, Packet *);
 /* False means that the bank holds no such table. */
 bool open_table(Table *, Bank, u64 number, Shape);
 
-/* Returns a way to search the bank that heeds `ends`. */
-Find *find_past_ended_rows(const Table *);
+/* Given the number and the data of each lane's best row in the bank, replaces the data where a written row wins. */
+void find_written(const Table *, const Slot *key, u32 lanes, const u32 *numbers, const u64 **data);
 
-bool row_matches(const Table *, const u64 *key, const u64 *row);
+/* Has all machines use the widest vectors that the processor has, up to a limit. Returns their bits. */
+u32 choose_engine(u32 most_vector_bits);
+
+Operation operate;
 
 /* False means that a Python exception is set. */
 bool use_rows(Table *, Rows *, const u64 *revision);
@@ -188,4 +197,23 @@ static inline Bank bank_of(const Machine *machine) {
 static inline u64 mix(u64 state, u64 word) {
     __uint128_t product = (__uint128_t)(state ^ word) * 0x9E3779B97F4A7C15u;
     return (u64)(product >> 64) ^ (u64)product;
+}
+
+static inline u64 draw(u64 *state) {
+    return mix(mix(0, *state += 0x2545F4914F6CDD1Du), 1);
+}
+
+static inline u64 load_big_endian(const u8 *at) {
+    u64 word;
+    memcpy(&word, at, sizeof word);
+    return be64toh(word);
+}
+
+static inline void store_big_endian(u8 *at, u64 word) {
+    word = htobe64(word);
+    memcpy(at, &word, sizeof word);
+}
+
+static inline u64 leading_bits(u64 word, u64 bits) {
+    return bits >= 64 ? word : word & ~(~0ull >> bits);
 }

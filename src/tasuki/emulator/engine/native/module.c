@@ -1,5 +1,6 @@
 /* What Python sees of the module. ../_native.pyi describes it. */
 #include "hangs.h"
+#include "indexes/building.h"
 #include "records.h"
 #include <sys/mman.h>
 
@@ -30,6 +31,10 @@ static PyObject *machine_code_installed(MachineCode *self, void *Py_UNUSED(closu
     return PyBool_FromLong(self->entry != NULL);
 }
 
+static PyObject *machine_code_interpreted_runs(MachineCode *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromUnsignedLongLong(self->interpreted_runs);
+}
+
 static void machine_code_dealloc(MachineCode *self) {
     if (self->entry)
         munmap((void *)self->entry, self->length);
@@ -43,7 +48,11 @@ static PyTypeObject MachineCodeType = {
     .tp_new = PyType_GenericNew,
     .tp_dealloc = (destructor)machine_code_dealloc,
     .tp_methods = (PyMethodDef[]){{"install", (PyCFunction)machine_code_install, METH_VARARGS, NULL}, {0}},
-    .tp_getset = (PyGetSetDef[]){{"installed", (getter)machine_code_installed, NULL, NULL, NULL}, {0}},
+    .tp_getset = (PyGetSetDef[]){
+        {"installed", (getter)machine_code_installed, NULL, NULL, NULL},
+        {"interpreted_runs", (getter)machine_code_interpreted_runs, NULL, NULL, NULL},
+        {0},
+    },
 };
 
 static bool hold_words(PyObject *source, Py_buffer *view, int flags) {
@@ -215,6 +224,11 @@ PyTypeObject MachineType = {
     },
 };
 
+static PyObject *limit_vectors(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    u32 bits;
+    return PyArg_ParseTuple(arguments, "I", &bits) ? PyLong_FromLong(choose_engine(bits)) : NULL;
+}
+
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT,
     .m_name = "_native",
@@ -222,6 +236,8 @@ static PyModuleDef definition = {
     .m_methods = (PyMethodDef[]){
         {"apply_cells", apply_cells, METH_VARARGS, NULL},
         {"collect_cells", collect_cells, METH_VARARGS, NULL},
+        {"build_index", build_index, METH_VARARGS, NULL},
+        {"limit_vectors", limit_vectors, METH_VARARGS, NULL},
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
         {"fingerprint", fingerprint_of, METH_VARARGS, NULL},
         {"make_packets", make_packets, METH_VARARGS, NULL},
@@ -238,13 +254,13 @@ static PyModuleDef definition = {
 };
 
 PyMODINIT_FUNC PyInit__native(void) {
+    choose_engine(UINT32_MAX);
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0 ||
                    PyModule_AddType(module, &DatapathType) < 0 || PyModule_AddType(module, &RowsType) < 0 ||
                    PyModule_AddType(module, &MachineCodeType) < 0 ||
                    PyModule_AddIntConstant(module, "LANES", LANES) < 0 ||
                    PyModule_AddIntConstant(module, "MAX_OUTPUT_BYTES", MAX_OUTPUT_BYTES) < 0 ||
-                   PyModule_AddIntConstant(module, "TABLE_BYTES", sizeof(Table)) < 0 ||
                    PyModule_AddIntConstant(module, "WORKSPACE_BYTES", sizeof(Workspace)) < 0))
         Py_CLEAR(module);
     return module;

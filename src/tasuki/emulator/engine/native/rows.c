@@ -1,7 +1,7 @@
 /* The writes to one table of a bank. See ../replica.py. Its twin is the interpreter, given the entries as they
  * were at one revision.
  *
- * The bank's rows stay in the bank's index. A write only ends one, and lookup.c then passes over it.
+ * The bank's rows stay in the bank's index. A write only ends one, and a search then passes over it.
  *
  * A written row is met by the revisions from `first` until before `last`. Only the newest row for each match is
  * in the hash table, and the older ones hang from it. A lookup probes once for each distinct mask, best rank
@@ -10,7 +10,7 @@
  */
 #include "filters.h"
 
-enum { DELETE, PUT, SET_DEFAULT };
+enum { DELETE, PUT_ROW, SET_DEFAULT };
 enum { CHANGE_KIND, CHANGE_RANK, CHANGE_ORDER, CHANGE_HEAD_WORDS };
 enum { ROWS_AHEAD = 8 }; /* Each row that is changed misses the cache, so later ones are fetched meanwhile. */
 enum { MOST_MASKS = 8, NO_SLOT = -1 };
@@ -18,8 +18,8 @@ static const u64 NEVER = UINT64_MAX;
 
 /* `words` are as in a bank: masks and lower bounds, values and upper bounds, and data. */
 typedef struct Row {
-    struct Row *next, *older, *newer, *next_ended;
     i64 slot;
+    struct Row *newer, *next_ended, *older, *next;
     u64 first, last, rank, order, words[];
 } Row;
 
@@ -41,15 +41,16 @@ struct Rows {
     Filters filters;
 };
 
-static inline u64 hash_of(const Rows *self, const u64 *key, const u64 *mask) {
+/* The key's words lie `stride` apart. */
+static inline u64 hash_of(const Rows *self, const u64 *key, u64 stride, const u64 *mask) {
     u64 hash = self->seed;
-    for (u64 i = 0; i < self->shape.key_words; i++)
-        hash = mix(mix(hash, mask[i]), i < self->shape.masked_words ? key[i] & mask[i] : key[i]);
+    for (u64 i = 0; i < self->shape.key_words; i++, key += stride)
+        hash = mix(mix(hash, mask[i]), i < self->shape.masked_words ? *key & mask[i] : *key);
     return hash;
 }
 
 static inline Row **bucket_of(const Rows *self, const u64 *words) {
-    return &self->buckets[hash_of(self, words + self->shape.key_words, words) & self->wrap];
+    return &self->buckets[hash_of(self, words + self->shape.key_words, 1, words) & self->wrap];
 }
 
 static inline const Row *as_of(const Row *row, u64 revision) {
@@ -73,33 +74,59 @@ static inline void try_row(const Table *table, const u64 *key, const Row *newest
         *best = (Best){row->words + 2 * table->key_words, row->rank, row->order};
 }
 
-WITH_WIDEST_VECTORS static void try_filtered_rows(const Table *table, const u64 *key, Best *best) {
+WITH_WIDEST_VECTORS static void try_filtered_rows(const Table *table, const Slot *key, u32 lanes, Best *best) {
     const Filters *filters = &table->written->filters;
     for (size_t slot = 0; slot < filters->slot_count; slot += BLOCK_SLOTS) {
         const Block *block = block_of(filters, slot);
-        Vector left;
-        if (!filter(filters, block, key, &left))
-            continue;
-        for (int word = 0; word < VECTOR_WORDS; word++)
-            for (u64 bits = left[word]; bits; bits &= bits - 1)
-                try_row(table, key, block->rows[64 * word + __builtin_ctzll(bits)], best);
+        LANES_IN(lanes) {
+            Vector allowed;
+            if (!filter(filters, block, &key[0][lane], &allowed))
+                continue;
+            for (int word = 0; word < VECTOR_WORDS; word++)
+                for (u64 bits = allowed[word]; bits; bits &= bits - 1)
+                    try_row(table, &key[0][lane], block->rows[64 * word + __builtin_ctzll(bits)], &best[lane]);
+        }
     }
 }
 
-static const u64 *find_written(const Table *table, const u64 *key) {
+/* Takes each step along the chains for all lanes before the next, so that their cache lines are fetched together. */
+static void try_hashed_rows(const Table *table, const Mask *mask, const Slot *key, u32 lanes, Best *best) {
     const Rows *self = table->written;
-    Best best = {table->find_in_bank(table, key), 0, NEVER};
-    u64 number = (best.data - 2 * table->key_words - table->rows) / table->row_words;
-    if (number < table->row_count)
-        best = (Best){best.data, bank_rank(self, number) >> 32, (u32)bank_rank(self, number)};
-    else if (as_of(self->defaults, *table->revision))
-        best.data = as_of(self->defaults, *table->revision)->words + 2 * table->key_words;
-    for (size_t i = 0; i < self->mask_count && self->masks[i]->best_rank >= best.rank; i++)
-        for (Row *row = self->buckets[hash_of(self, key, self->masks[i]->words) & self->wrap]; row; row = row->next)
-            try_row(table, key, row, &best);
+    Row *const *links[LANES];
+    LANES_IN(lanes) {
+        links[lane] = &self->buckets[hash_of(self, &key[0][lane], LANES, mask->words) & self->wrap];
+        __builtin_prefetch(links[lane]);
+    }
+    while (lanes) {
+        LANES_IN(lanes) lanes &= ~((u32)!*links[lane] << lane);
+        LANES_IN(lanes) {
+            __builtin_prefetch(&(*links[lane])->next);
+            __builtin_prefetch(&(*links[lane])->words[table->row_words] - 1);
+        }
+        LANES_IN(lanes) {
+            try_row(table, &key[0][lane], *links[lane], &best[lane]);
+            links[lane] = &(*links[lane])->next;
+        }
+    }
+}
+
+void find_written(const Table *table, const Slot *key, u32 lanes, const u32 *numbers, const u64 **data) {
+    const Rows *self = table->written;
+    const Row *by_default = as_of(self->defaults, *table->revision);
+    Best best[LANES];
+    LANES_IN(lanes) {
+        if (numbers[lane] < table->row_count)
+            best[lane] = (Best){data[lane], bank_rank(self, numbers[lane]) >> 32, (u32)bank_rank(self, numbers[lane])};
+        else
+            best[lane] = (Best){by_default ? by_default->words + 2 * table->key_words : data[lane], 0, NEVER};
+    }
+    for (size_t i = 0, open = lanes; i < self->mask_count && open; i++) {
+        LANES_IN(open) open &= ~((u32)(self->masks[i]->best_rank < best[lane].rank) << lane);
+        try_hashed_rows(table, self->masks[i], key, open, best);
+    }
     if (self->filters.slot_count)
-        try_filtered_rows(table, key, &best);
-    return best.data;
+        try_filtered_rows(table, key, lanes, best);
+    LANES_IN(lanes) data[lane] = best[lane].data;
 }
 
 /* Changing */
@@ -212,7 +239,7 @@ static void change(Rows *self, u64 revision, u64 kind, u64 rank, u64 order, cons
     memcpy(row->words, words, self->shape.row_words * sizeof(u64));
     if (old)
         old->newer = row;
-    else if (kind == PUT)
+    else if (kind == PUT_ROW)
         count_in(self, row);
     if (row->slot != NO_SLOT)
         block_of(&self->filters, row->slot)->rows[row->slot % BLOCK_SLOTS] = row;
@@ -316,12 +343,9 @@ bool use_rows(Table *table, Rows *rows, const u64 *revision) {
     if (table->masked_words != shape->masked_words || table->key_words != shape->key_words ||
         table->data_words != shape->data_words || table->row_count != shape->row_count)
         return PyErr_Format(PyExc_ValueError, "the rows must have the table's shape");
-    if (!table->written)
-        table->find_in_bank = find_past_ended_rows(table);
     table->ends = rows->ends;
     Py_XSETREF(table->written, (Rows *)Py_NewRef(rows));
     table->revision = revision;
-    table->find = find_written;
     return true;
 }
 
