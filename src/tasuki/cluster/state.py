@@ -68,7 +68,6 @@ class StateFolder:
         self.inheritance_file = self.path / "inheritance.json"
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
-        self.code_folder = self.path / "machine-code"
         self.lock: int | None = None
         """The descriptor of the lock, while this process holds the folder."""
 

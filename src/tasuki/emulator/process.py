@@ -6,7 +6,6 @@ import gc
 import os
 import sys
 from collections.abc import AsyncIterator
-from pathlib import Path
 
 import uvloop
 
@@ -35,19 +34,17 @@ def run_switch(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
-    code_folder: Path | None = None,
 ) -> None:
     """Starts empty, and runs until it is killed, hangs or is told to leave. Silence for `fence_s` is death.
 
     With `exact_timing` no batches are gathered, and links keep next to no unused capacity.
-    Its segments are compiled to machine code if it has a `code_folder`, which other switches may share.
     Whoever starts it may name its `boot`, and so tell it from the node's other lives.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, code_folder))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot))
 
 
 def run_endpoint(
@@ -73,7 +70,6 @@ async def serving(
     *,
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
-    code_folder: Path | None = None,
     boot: str | None = None,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
@@ -84,7 +80,6 @@ async def serving(
             directory,
             fence_s=fence_s,
             exact_timing=exact_timing,
-            code_folder=code_folder,
             boot=boot,
         )
     ) as device:
@@ -108,7 +103,6 @@ async def _serve_for_ever(
     fence_s: float,
     exact_timing: bool,
     boot: str | None,
-    code_folder: Path | None = None,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
@@ -117,7 +111,6 @@ async def _serve_for_ever(
         directory,
         fence_s=fence_s,
         exact_timing=exact_timing,
-        code_folder=code_folder,
         boot=boot,
     ) as device:
         with dying_if_hung(device.node.exclusive):

@@ -17,8 +17,8 @@ from tests.rollout.scenario import Scenario
 
 
 @pytest.fixture
-async def rig(tmp_path):
-    async with nodes_in_this_process(code_folder=tmp_path) as running:
+async def rig():
+    async with nodes_in_this_process() as running:
         yield running
 
 
@@ -34,6 +34,7 @@ def compiler_may_end(monkeypatch):
 
     monkeypatch.setattr(Loader, "run", run_late)
     monkeypatch.setattr(compiling, "AWAITED_FOR_S", 1e9)
+    monkeypatch.setattr(compiling, "LONG_SEGMENT_INSTRUCTIONS", 1)
     yield may_end
     may_end.set()
 

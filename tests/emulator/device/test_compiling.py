@@ -1,15 +1,13 @@
 """Machine code arrives behind a running segment, and nothing depends on its arriving."""
 
-import subprocess
-import sys
 import time
 
 import pytest
 from structlog.testing import capture_logs
 
 from tasuki import p4
-from tasuki.emulator.device.compiling import BackgroundCompiler
-from tasuki.emulator.engine import CodeCache, Segment
+from tasuki.emulator.device.compiling import BUSY_SEGMENT_RUNS, BackgroundCompiler
+from tasuki.emulator.engine import Segment
 from tests.support.programs import samples
 
 pytestmark = pytest.mark.timeout(120)
@@ -25,32 +23,36 @@ def counting_runner():
     return segment, segment.bind(segment.load_bank(p4.Entries()))
 
 
-def count_until_machine_code_has_run(folder):
-    segment, runner = counting_runner()
-    BackgroundCompiler(CodeCache(folder, b"secret")).start({"counting": segment})
+def test_a_busy_segment_goes_over_to_machine_code_in_mid_count_and_an_idle_one_is_never_compiled():
+    (idle, _), (busy, runner), compiler = counting_runner(), counting_runner(), BackgroundCompiler()
+    compiler.start({"idle": idle, "busy": busy})
+    assert not compiler.is_worth_awaiting("busy")
     counts, installed = [], False
     while not installed:
-        installed = segment.machine_code.installed
-        counts.append(samples.out_of(runner.process(1, samples.frame())))
+        installed = busy.machine_code.installed
+        counts += [samples.out_of(runner.process(1, samples.frame())) for _ in range(500)]
+        compiler.compile_busy_segments()
         time.sleep(0.001)
     assert counts == list(range(len(counts)))
+    assert len(counts) > BUSY_SEGMENT_RUNS
+    assert not idle.machine_code.installed
 
 
-def test_a_segment_goes_over_to_machine_code_in_mid_count_and_llvm_stays_out_of_its_process(tmp_path):
-    script = f"""
-import pathlib, sys
-from tests.emulator.device.test_compiling import count_until_machine_code_has_run
-count_until_machine_code_has_run(pathlib.Path({str(tmp_path)!r}))
-assert "llvmlite" not in sys.modules
-"""
-    subprocess.run([sys.executable, "-c", script], check=True, cwd=samples.__file__.rpartition("/tests/")[0])
+def test_a_long_segment_is_compiled_before_it_has_traffic():
+    segment = Segment(samples.running(*[p4.Assign(samples.OUT, p4.op("+", samples.OUT, 1))] * 1000))
+    compiler = BackgroundCompiler()
+    compiler.start({"long": segment})
+    while compiler.is_worth_awaiting("long"):
+        time.sleep(0.01)
+    assert segment.machine_code.installed
 
 
-def test_a_segment_that_cannot_be_compiled_goes_on_as_bytecode(tmp_path):
-    segment, runner = counting_runner()
+def test_a_segment_that_cannot_be_compiled_goes_on_as_bytecode():
+    segment = Segment(samples.running(*[p4.Assign(samples.OUT, p4.op("+", samples.OUT, 1))] * 15_000))
     with capture_logs() as logs:
-        BackgroundCompiler(CodeCache(tmp_path / "no" / "such", b"secret")).start({"counting": segment})
+        BackgroundCompiler().start({"huge": segment})
         while not logs:
             time.sleep(0.01)
     assert logs[0]["event"] == "segment stays bytecode"
-    assert [samples.out_of(runner.process(1, samples.frame())) for _ in range(2)] == [0, 1]
+    runner = segment.bind(segment.load_bank(p4.Entries()))
+    assert samples.out_of(runner.process(1, samples.frame())) == 15_000

@@ -84,6 +84,7 @@ def check_batch(runner, frames):
 
 @pytest.mark.parametrize("seed", range(EFFORT))
 @pytest.mark.parametrize("kinds", KEY_KINDS, ids="-".join)
+@pytest.mark.usefixtures("every_engine")
 def test_the_first_row_that_matches_and_has_not_been_deleted_wins(kinds, seed):
     random = Random(f"{kinds} {seed}")
     for size in (7, 30, 40, 70, 200, 700, 3500):

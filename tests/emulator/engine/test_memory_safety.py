@@ -13,7 +13,6 @@ from tasuki.emulator.engine import NativeLoop, Runner, _native
 from tasuki.emulator.engine._native import LANES, MAX_OUTPUT_BYTES, WORKSPACE_BYTES
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT, NOW, SLOT_COUNT, Opcode
 from tasuki.emulator.engine.codegen.program import Compiled
-from tasuki.emulator.engine.jit.backend import compile_function
 from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.memory import zeroed
 from tasuki.emulator.engine.row_format import Shape
@@ -77,11 +76,12 @@ def translated(code, shapes=(), constants=()):
     varbits = tuple(range(slot, slot + 2) for slot in range(1, SLOTS_USED))
     compiled = Compiled(array("Q", code), array("Q"), lanes, 0, varbits, shapes, (None,) * SLOTS_USED, ())
     machine_code = _native.MachineCode()
-    machine_code.install(compile_function(translate(compiled)))
+    machine_code.install(translate(compiled))
     return machine_code
 
 
 @pytest.mark.parametrize("batch", range(EFFORT))
+@pytest.mark.usefixtures("every_engine")
 def test_no_code_or_bank_makes_the_machine_leave_its_memory(batch):
     """The buffers are on the heap, because the sanitizer does not guard mapped memory."""
     random, workspace = Random(batch), array("Q", bytes(WORKSPACE_BYTES))

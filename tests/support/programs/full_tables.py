@@ -58,7 +58,7 @@ def full_table(
 
 
 def _row(kind: str, keys: tuple[p4.Key, ...], random: Random) -> tuple[p4.Match, ...]:
-    """An `acl` soon has a row that matches any key. Each row of a `firewall` names a host or a small subnet."""
+    """An `acl` soon has a row that matches any key. Each row of a `firewall` names a small subnet."""
     if kind != "firewall":
         return tuple(_match(kind, key, random) for key in keys)
     lengths = random.sample([random.randint(24, 32), random.choice([0, 8, 16, 24, 32])], 2)

@@ -4,7 +4,6 @@ Nodes are forks of the fork server. Controllers and orchestrators run this modul
 that the nodes carry none of their imports.
 """
 
-import importlib
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -30,13 +29,11 @@ class NodeRunner:
             return
         from tasuki.emulator import run_endpoint, run_switch
 
-        importlib.import_module("tasuki.emulator.engine.jit.backend")  # or each compiler would, for 30 ms
         blueprint = Blueprint.read(self._state.blueprint_file)
         fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
         _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
-        run_compiling_switch = partial(run_switch, code_folder=self._state.code_folder)
         for name in directory.nodes:
-            run = run_compiling_switch if name in fabric.switches else run_endpoint
+            run = run_switch if name in fabric.switches else run_endpoint
             self._runs[name] = partial(run, name, fabric, directory, exact_timing=blueprint.exact_timing)
         self._read_at_ns = written_at_ns
 

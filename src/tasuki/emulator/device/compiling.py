@@ -1,11 +1,11 @@
-"""Gets a switch's segments their machine code, without the switch waiting for it.
+"""Gets machine code for those of a switch's segments that gain by it, without the switch waiting for it.
 
-A segment runs as bytecode from the start. Compiling begins with the outage of a reprogramming and is usually
-over before it. If it is late or fails, packets cost more time and meet exactly the same fate. So a new
-version with much demand waits for it, for a while.
+A segment runs as bytecode from the start. If its machine code is late or fails, packets cost more time and
+meet exactly the same fate. A long segment is compiled during the outage of its reprogramming, and a new
+version with much demand waits for that, for a while. A short one is quick enough as bytecode, and is
+compiled only once its traffic has shown that this pays. See journal/decisions/sixteen-lanes.md.
 """
 
-import signal
 import threading
 import time
 from collections.abc import Mapping
@@ -17,11 +17,12 @@ from tasuki.emulator import engine
 from tasuki.emulator.device.worker import Loader
 from tasuki.errors import TasukiError
 
+# Shorter bytecode carries over a million packets a second on one core.
+LONG_SEGMENT_INSTRUCTIONS = 2000
+# By then the interpreter has lost about the time that a fork and its compiling take.
+BUSY_SEGMENT_RUNS = 20_000
 # Long enough that one fork serves all of a pipeline's segments.
 _LINGER_S = 0.2
-# On a busy machine a compiler waits long for its turn, so it is its processor time that is kept short.
-_LONGEST_WAIT_S = 600.0
-_MOST_PROCESSOR_S = 20.0
 # Less than a leader gives a generation to become ready.
 AWAITED_FOR_S = 20.0
 
@@ -29,45 +30,59 @@ log = structlog.get_logger()
 
 
 class BackgroundCompiler:
-    """LLVM runs in a fork of its own, so that it neither grows the switch nor holds up a bank."""
+    """It compiles in a fork of its own, so that it neither grows the switch nor holds up a bank."""
 
-    def __init__(self, cache: engine.CodeCache) -> None:
-        self._cache = cache
-        self._loader = Loader(_LINGER_S, _LONGEST_WAIT_S)
-        self._wanted: Mapping[str, engine.RunningSegment] = {}
-        self._unfinished: set[str] = set()
+    def __init__(self) -> None:
+        self._loader = Loader(_LINGER_S)
+        self._uncompiled: dict[str, engine.RunningSegment] = {}
+        self._awaited: set[str] = set()
         self._started_at = 0.0
 
     def start(self, segments: Mapping[str, engine.RunningSegment]) -> None:
-        """Returns at once. Segments of an earlier call that have not been begun are given up."""
-        segments = {name: each for name, each in segments.items() if not each.machine_code.installed}
-        self._wanted, self._unfinished, self._started_at = segments, set(segments), time.monotonic()
-        if segments:
-            threading.Thread(target=self._compile_all, args=(segments, self._unfinished), daemon=True).start()
+        """Take on a new pipeline's segments, and give up those of the last that have not been begun."""
+        uncompiled = {name: each for name, each in segments.items() if not each.machine_code.installed}
+        long = {name: each for name, each in uncompiled.items() if _length(each) >= LONG_SEGMENT_INSTRUCTIONS}
+        self._awaited, self._started_at = set(long), time.monotonic()
+        self._uncompiled = {name: each for name, each in uncompiled.items() if name not in long}
+        self._compile_soon(long)
+
+    def compile_busy_segments(self) -> None:
+        """To be called now and then while there is traffic."""
+        left = self._uncompiled
+        busy = [
+            name for name, each in left.items() if each.machine_code.interpreted_runs >= BUSY_SEGMENT_RUNS
+        ]
+        self._compile_soon({name: left.pop(name) for name in busy})
 
     def is_worth_awaiting(self, segment: str) -> bool:
-        return segment in self._unfinished and time.monotonic() < self._started_at + AWAITED_FOR_S
+        return segment in self._awaited and time.monotonic() < self._started_at + AWAITED_FOR_S
 
-    def _compile_all(self, segments: Mapping[str, engine.RunningSegment], unfinished: set[str]) -> None:
+    def _compile_soon(self, segments: Mapping[str, engine.RunningSegment]) -> None:
+        if segments:
+            threading.Thread(target=self._compile_all, args=(segments, self._awaited), daemon=True).start()
+
+    def _compile_all(self, segments: Mapping[str, engine.RunningSegment], awaited: set[str]) -> None:
         """The smallest goes first, so that one tenant's huge segment does not keep the others waiting."""
-        for name, segment in sorted(segments.items(), key=lambda item: len(item[1].image.compiled.code)):
-            if self._wanted is not segments:
+        for name, segment in sorted(segments.items(), key=lambda item: _length(item[1])):
+            if self._awaited is not awaited:  # The switch has another pipeline by now.
                 return
             started = time.monotonic()
             try:
-                segment.machine_code.install(self._loader.run(_machine_code, self._cache, segment.image))
-            except (TasukiError, OSError, ImportError) as error:
+                segment.machine_code.install(self._loader.run(_machine_code, segment.image))
+            except (TasukiError, OSError) as error:
                 log.warning("segment stays bytecode", segment=name, reason=str(error))
             else:
                 log.info(
                     "segment runs machine code", segment=name, after_s=round(time.monotonic() - started, 3)
                 )
-            unfinished.discard(name)
+            awaited.discard(name)
 
 
-def _machine_code(cache: engine.CodeCache, image: engine.SegmentImage) -> bytes:
-    """Runs in the fork, which the kernel ends if it uses too much processor time."""
+def _length(segment: engine.RunningSegment) -> int:
+    return len(segment.image.compiled.code)
+
+
+def _machine_code(image: engine.SegmentImage) -> bytes:
+    """Runs in the fork."""
     priorities.become_compiler()
-    signal.signal(signal.SIGPROF, signal.SIG_DFL)
-    signal.setitimer(signal.ITIMER_PROF, _MOST_PROCESSOR_S)
-    return cache.machine_code(image.compiled)
+    return engine.translate(image.compiled)

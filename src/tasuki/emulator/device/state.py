@@ -12,7 +12,6 @@ import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
-from pathlib import Path
 
 import structlog
 
@@ -42,10 +41,7 @@ log = structlog.get_logger()
 
 
 class Device:
-    """A switch or an endpoint. An endpoint has no model: no tables, and no limit on routes.
-
-    The switches of a machine share their machine code in `code_folder`. With none, segments stay bytecode.
-    """
+    """A switch or an endpoint. An endpoint has no model: no tables, and no limit on routes."""
 
     def __init__(
         self,
@@ -55,7 +51,6 @@ class Device:
         *,
         fence_s: float,
         exact_timing: bool,
-        code_folder: Path | None = None,
         boot: str | None = None,
     ) -> None:
         self.name = name
@@ -79,8 +74,7 @@ class Device:
         self._digests = DigestCollector(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
-        secret = directory.keyring.keys.secrets[0]
-        self._compiler = code_folder and BackgroundCompiler(engine.CodeCache(code_folder, secret))
+        self._compiler = BackgroundCompiler()
         self._neighbours = fabric.neighbours[name]
         self._boot = boot or secrets.token_hex(8)
         self._sequence = itertools.count(1)
@@ -109,6 +103,7 @@ class Device:
 
     def report(self) -> NodeReport:
         """Packets stand still meanwhile, so that its counts and balances agree."""
+        self._compiler.compile_busy_segments()  # A switch with traffic reports every few seconds.
         with self.node.exclusive():
             return self._report()
 
@@ -185,7 +180,7 @@ class Device:
     def _awaiting_code(self) -> set[int]:
         numbers = set()
         for number, routes in self.routes.items():
-            if self._compiler and routes.awaits_machine_code:
+            if routes.awaits_machine_code:
                 segments = (binding.segment for binding in routes.bindings.values())
                 if any(map(self._compiler.is_worth_awaiting, segments)):
                     numbers.add(number)
@@ -306,8 +301,7 @@ class Device:
 
     def _compile(self, fitting: FittingPipeline) -> Tables:
         tables = compile_pipeline(fitting, self._loader)
-        if self._compiler:
-            self._compiler.start({name: held.engine for name, held in tables.segments.items()})
+        self._compiler.start({name: held.engine for name, held in tables.segments.items()})
         return tables
 
     async def _in_service(self) -> None:

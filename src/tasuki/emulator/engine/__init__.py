@@ -1,4 +1,4 @@
-"""Runs segments fast: Python compiles them to bytecode, and LLVM compiles that to machine code.
+"""Runs segments fast: Python compiles them to bytecode, and that to machine code.
 
 A small native machine executes the bytecode until the machine code is ready, or where there is none.
 The tests fuzz both against their Python twin `tasuki.p4.Interpreter`, and the loop that feeds them
@@ -27,7 +27,7 @@ from tasuki.emulator.engine.datagrams import (
     receive_datagrams,
     send_datagrams,
 )
-from tasuki.emulator.engine.jit import CodeCache
+from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.loop import NativeLoop
 from tasuki.emulator.engine.replica import Bank, Replica
 from tasuki.emulator.engine.segment import (
@@ -44,7 +44,6 @@ __all__ = [
     "Bank",
     "BankImage",
     "Cells",
-    "CodeCache",
     "Compiler",
     "NativeLoop",
     "Replica",
@@ -63,4 +62,5 @@ __all__ = [
     "receive_datagrams",
     "send_datagrams",
     "sift_packets",
+    "translate",
 ]

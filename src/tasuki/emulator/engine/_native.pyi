@@ -9,8 +9,11 @@ WORKSPACE_BYTES: int
 def build_index(table: memoryview, shape: tuple[int, int, int], seed: int, /) -> tuple[int, int, bytes]:
     """Return the kind of index for a table of a bank, its number of parts, and the index."""
 
-def limit_vectors(bits: int, /) -> int:
-    """Have this process use no wider vectors, as on an older processor. Return the bits that it now uses."""
+def vector_bits() -> int:
+    """Return the size of the vectors that machines use: 512 for AVX-512, 256 for AVX2, or else 128."""
+
+def limit_vectors(bits: int, /) -> None:
+    """Have this process use no wider vectors, as on an older processor."""
 
 class MachineCode:
     """Starts empty. Machines run their bytecode until it is installed, which may be while they run."""

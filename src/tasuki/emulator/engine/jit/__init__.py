@@ -1,16 +1,10 @@
-"""Turns a segment's bytecode into machine code.
+"""Turns a segment's bytecode into machine code that runs 16 packets at once.
 
 ```
-translate     bytecode into LLVM IR for 16 packets at once: how lanes part and meet
-flow          the bytecode's basic blocks and live slots
-instructions  the IR of one block
-function      the text of one LLVM function
-backend       LLVM IR into machine code. Only this uses LLVM, which never runs in a switch's own process.
-linking       an object file into bytes that run anywhere
-cache         what has been compiled on this machine, sealed so that nobody else can add to it
+translate   the whole function: how lanes part and meet, and why it stays in its own memory. Start here.
+flow        the bytecode's basic blocks and live slots
+arithmetic  the instructions that are done in vector registers
+widths      how AVX-512, AVX2 and a single lane differ
+x86         the assembler
 ```
 """
-
-from tasuki.emulator.engine.jit.cache import CodeCache
-
-__all__ = ["CodeCache"]

@@ -3,7 +3,9 @@
 A set of slots is an integer, with a bit for each slot that the code uses.
 """
 
+import functools
 import itertools
+import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -47,9 +49,13 @@ class Flow:
         self.blocks = self._find_blocks()
         self.reads, self.writes = [], []
         for read, written in map(self._slots_of, self.code):
-            self.reads.append(self.set_of(read))
-            self.writes.append(self.set_of(written))
+            self.reads.append(self._set_of(read))
+            self.writes.append(self._set_of(written))
         self._find_live_slots()
+        self.live_between_blocks = functools.reduce(
+            operator.or_, (block.live for block in self.blocks.values())
+        )
+        """The slots in which a lane that waits at some block may have a value."""
 
     def constant(self, slot: int) -> int | None:
         if slot < FIRST_CONSTANT:
@@ -57,9 +63,14 @@ class Flow:
         constants, at = self._compiled.constants, (slot - FIRST_CONSTANT) * LANES
         return constants[at] if at < len(constants) else 0
 
-    def set_of(self, slots: Iterable[int]) -> int:
-        variables = {slot for slot in slots if ZERO < slot < FIRST_CONSTANT}
-        return sum(1 << self._bits.setdefault(slot, len(self._bits)) for slot in variables)
+    def bit(self, slot: int) -> int:
+        """A constant has none."""
+        if slot not in self._bits:
+            self._bits[slot] = (ZERO < slot < FIRST_CONSTANT) << len(self._bits)
+        return self._bits[slot]
+
+    def _set_of(self, slots: Iterable[int]) -> int:
+        return functools.reduce(operator.or_, map(self.bit, slots), 0)
 
     def live_in(self, block: Block) -> list[int]:
         """Return the live slots before each of a block's instructions, and then after its last."""
@@ -99,7 +110,7 @@ class Flow:
         return [min(each, self.end) for each in exits]
 
     def _find_live_slots(self) -> None:
-        self.blocks[self.end].live = self.set_of((PORT, CARRIED, LIMIT))
+        self.blocks[self.end].live = self._set_of((PORT, CARRIED, LIMIT))
         stale = self.blocks.keys() - {self.end}
         while stale:
             for start, block in reversed(self.blocks.items()):
@@ -110,7 +121,7 @@ class Flow:
                         stale.update(block.sources)
 
     def _slots_of(self, instruction: Instruction) -> tuple[Sequence[int], Sequence[int]]:
-        """Return the slots that an instruction reads, and those that it writes. One that it may write is in both."""
+        """Return the slots that an instruction reads and writes. A slot that it may write is in both."""
         opcode, _, d, a, b, _ = instruction
         match opcode:
             case Opcode.END:

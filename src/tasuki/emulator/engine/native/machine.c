@@ -2,9 +2,9 @@
 #include "machine.h"
 #include "hangs.h"
 
-static const Engine *engine = &PLAIN_ENGINE;
+const Engine *engine = &PLAIN_ENGINE;
 
-u32 choose_engine(u32 most_vector_bits) {
+void choose_engine(u32 most_vector_bits) {
     engine = &PLAIN_ENGINE;
 #ifdef HAS_WIDE_ENGINES
     if (most_vector_bits >= AVX2_ENGINE.vector_bits && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2"))
@@ -14,7 +14,6 @@ u32 choose_engine(u32 most_vector_bits) {
         engine = &AVX512_ENGINE;
 #endif
     (void)most_vector_bits;
-    return engine->vector_bits;
 }
 
 static void run_packets(Machine *self, Packet *packets, size_t count, u64 now_us) {

@@ -91,8 +91,8 @@ typedef struct {
     u8 outputs[LANES][MAX_OUTPUT_BYTES + 256];
 } Workspace;
 
-/* Runs a segment's code. False means that it did not end. */
-typedef bool Entry(Run *, Slot *, u32 lanes);
+/* Runs a segment's code. It returns 0 if the code did not end. */
+typedef u64 Entry(Run *, Slot *, u64 lanes);
 
 /* What is compiled once for each size of the processor's vectors. */
 typedef struct {
@@ -176,8 +176,9 @@ bool open_table(Table *, Bank, u64 number, Shape);
 /* Given the number and the data of each lane's best row in the bank, replaces the data where a written row wins. */
 void find_written(const Table *, const Slot *key, u32 lanes, const u32 *numbers, const u64 **data);
 
-/* Has all machines use the widest vectors that the processor has, up to a limit. Returns their bits. */
-u32 choose_engine(u32 most_vector_bits);
+/* Has all machines use the widest vectors that the processor has, up to a limit. */
+void choose_engine(u32 most_vector_bits);
+extern const Engine *engine;
 
 Operation operate;
 

@@ -226,7 +226,14 @@ PyTypeObject MachineType = {
 
 static PyObject *limit_vectors(PyObject *Py_UNUSED(module), PyObject *arguments) {
     u32 bits;
-    return PyArg_ParseTuple(arguments, "I", &bits) ? PyLong_FromLong(choose_engine(bits)) : NULL;
+    if (!PyArg_ParseTuple(arguments, "I", &bits))
+        return NULL;
+    choose_engine(bits);
+    Py_RETURN_NONE;
+}
+
+static PyObject *vector_bits(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(arguments)) {
+    return PyLong_FromLong(engine->vector_bits);
 }
 
 static PyModuleDef definition = {
@@ -237,6 +244,7 @@ static PyModuleDef definition = {
         {"apply_cells", apply_cells, METH_VARARGS, NULL},
         {"collect_cells", collect_cells, METH_VARARGS, NULL},
         {"build_index", build_index, METH_VARARGS, NULL},
+        {"vector_bits", vector_bits, METH_NOARGS, NULL},
         {"limit_vectors", limit_vectors, METH_VARARGS, NULL},
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
         {"fingerprint", fingerprint_of, METH_VARARGS, NULL},

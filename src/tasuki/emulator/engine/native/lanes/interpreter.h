@@ -74,7 +74,7 @@ static inline Party schedule(Waiting *self, const u64 *edges, size_t edge_count,
 #define NEXT if (++in >= stop) goto stopped; goto *handlers[in->op]
 
 /* Runs a party until it has reached `until`, or has parted so that other lanes are further behind. */
-static inline void run_party(Run *run, Waiting *waiting, Party party, u32 until) {
+__attribute__((optimize("no-crossjumping"))) static void run_party(Run *run, Waiting *waiting, Party party, u32 until) {
     static const void *const handlers[256] = {
         &&end, &&add, &&subtract, &&multiply, &&other, &&other, &&and, &&or, &&xor, &&shift_left, &&shift_right,
         &&shift_signed, &&equal, &&unequal, &&less, &&move_if, &&deposit, &&jump_equal, &&jump_unequal, &&jump_less,
@@ -134,7 +134,7 @@ stopped:
     park(waiting, lanes, in - code);
 }
 
-static bool interpret(Run *run, Slot *slots, u32 lanes) {
+static u64 interpret(Run *run, Slot *slots, u64 lanes) {
     const Machine *machine = run->machine;
     Waiting waiting = {.parties = {{Py_MIN(machine->code.len / sizeof(Instruction), INT32_MAX), 0}}};
     if (machine->variable_count > FIXED_SLOTS)
