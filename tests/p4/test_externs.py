@@ -1,5 +1,6 @@
 """Digests, direct meters, queues, presets and custom CRCs mean the same however a program is cut."""
 
+import itertools
 import json
 from random import Random
 
@@ -7,9 +8,8 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Segment
+from tasuki.emulator.engine.memory import WORD_BYTES, words_for
 from tasuki.errors import InputError
-from tasuki.forwarding.controller_queue import Message
-from tasuki.forwarding.cpu_port import Origin
 from tasuki.split import ALL_PASSES
 from tests.support import externs
 from tests.support.chains import loaded, split_at_random
@@ -134,8 +134,9 @@ def test_a_chain_of_engines_does_what_the_whole_program_does(seed):
 
 def emptied(ring) -> tuple[list[tuple[int, ...]], int]:
     records, overwritten = ring.empty()
-    messages = (Message("", Origin(), record, widths=ring.widths) for record in records)
-    return [tuple(map(int.from_bytes, message.values())) for message in messages], overwritten
+    ends = [0, *itertools.accumulate(words_for(bits) * WORD_BYTES for bits in ring.widths)]
+    spans = list(itertools.pairwise(ends))
+    return [tuple(int.from_bytes(each[a:b], "little") for a, b in spans) for each in records], overwritten
 
 
 def test_a_ring_gives_its_newest_digests_once_and_counts_those_that_it_overwrote():
