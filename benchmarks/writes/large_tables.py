@@ -35,6 +35,7 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.fabric import Fabric, load_fabric
 from tasuki.forwarding.packets import VXLAN_HEADER_BYTES, vxlan_header
+from tasuki.writes.writer import HISTORY_S
 from tests.support.p4runtime import Controller, connected
 
 BATCH = 5000
@@ -217,9 +218,6 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
         with timed(f"an idle time-out of {IDLE_TIMEOUT_S} s"):
             write(updates.inserting([spare.pop()], IDLE_TIMEOUT_S))
             controller.receive()
-    requests = [leader.request(tenant.name, {"modify": tenant.rows(batch)}) for batch in batches[::2]]
-    with edits_beside(neighbour, "meanwhile"), timed("modifies over HTTP", 2 * sum(map(len, batches[::2]))):
-        leader.in_turn(2 * requests, connections=AT_ONCE)
     for key in (keys[0], keys[-1]):
         tenant.check(key)
     busy = [keys[int(random.paretovariate(0.5)) % len(keys)] for _ in range(1000)]
@@ -227,6 +225,9 @@ def written(tenant: Tenant, neighbour: Tenant, leader: Leader, keys: list[int], 
     with timed(f"{len(requests):,} writes, one after the other"):
         print(f"  one write, ms: {spread(leader.in_turn(requests))}")
     tenant.time_changes(keys, neighbour)
+    requests = [leader.request(tenant.name, {"modify": tenant.rows(batch)}) for batch in batches[::2]]
+    with edits_beside(neighbour, "meanwhile"), timed("modifies over HTTP", 2 * sum(map(len, batches[::2]))):
+        leader.in_turn(2 * requests, connections=AT_ONCE)
 
 
 @contextlib.contextmanager
@@ -250,7 +251,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rows", type=int, default=1_000_000)
     parser.add_argument("--size", type=int, help="of the table; it is sharded above about 1,400,000")
-    parser.add_argument("--only", nargs="+", choices=["file", "written", "list"], default=())
+    parser.add_argument("--only", nargs="+", choices=["file", "written", "list", "compaction"], default=())
     parser.add_argument("--store", default="etcd")
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
@@ -268,6 +269,9 @@ def main() -> None:
         if "list" in parts:
             with edits_beside(neighbour, "meanwhile"), timed("entries list"):
                 tenant.run("entries", "list", tenant.name)
+        if "compaction" in parts:
+            with edits_beside(neighbour, "while the log is compacted"):
+                time.sleep(2 * HISTORY_S)
 
 
 if __name__ == "__main__":

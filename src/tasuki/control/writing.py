@@ -110,7 +110,7 @@ class Writing:
             answer.set_exception(error) if error else answer.set_result(unreachable_ports)
 
     async def _save(self, save: writer.Save) -> None:
-        await (self._term.commit(save.changes) if save.changes else self._term.confirm())
+        await (self._term.commit_in_stages(save.changes) if save.changes else self._term.confirm())
         self._writer.saved()
         self._woken.set()
 

@@ -2,6 +2,9 @@
 
 Commit *n* is the record `ledger/n.changes`. Now and then the whole map after commit *n* is saved as
 `ledger/n.whole`, and everything before that is deleted. A record appears in one step, so a commit does.
+
+A commit of many megabytes can be *staged*, so that others need not wait for it. Its values are first
+committed a few at a time, under keys that no reader sees. One small commit then renames them all.
 """
 
 import asyncio
@@ -18,8 +21,12 @@ from tasuki.store.backends.interface import KeyRange, Write
 from tasuki.store.fence import Fence
 
 Changes = Mapping[str, bytes | None]
+_Recorded = Mapping[str, bytes | bool | None]
+"""True moves a key's staged value to it."""
 
 PREFIX = "ledger/"
+_STAGED = "staged:"
+_STAGED_AT_ONCE_BYTES = 2 << 20
 _RECORD_OVERHEAD_BYTES = 256
 _LEAST_LOG_BYTES = 512 << 10
 _ENCODED_AT_ONCE_BYTES = 1 << 20
@@ -36,12 +43,17 @@ class Replay:
     whole_bytes: int = 0
     log_bytes: int = 0
 
-    def apply(self, changes: Changes) -> None:
+    def apply(self, changes: _Recorded) -> None:
         for key, value in changes.items():
             if value is None:
                 self.values.pop(key, None)
+            elif isinstance(value, bool):
+                self.values[key] = self.values.pop(_STAGED + key)
             else:
                 self.values[key] = value
+
+    def committed(self) -> dict[str, bytes]:
+        return {key: value for key, value in self.values.items() if not key.startswith(_STAGED)}
 
 
 def replay(found: Mapping[str, bytes]) -> Replay:
@@ -59,12 +71,13 @@ def replay(found: Mapping[str, bytes]) -> Replay:
             raise DamagedError(f"The store lacks commit {state.number + 1}. {_REMEDY}")
         state.number = int(number)
         state.apply(_unpack(name, found[name]))
+    state.values = state.committed()
     return state
 
 
-def _unpack(name: str, packed: bytes) -> Changes:
+def _unpack(name: str, packed: bytes) -> _Recorded:
     try:
-        return msgspec.msgpack.decode(records.decompress(packed), type=dict[str, bytes | None])
+        return msgspec.msgpack.decode(records.decompress(packed), type=dict[str, bytes | bool | None])
     except (ZstdError, msgspec.DecodeError) as error:
         raise DamagedError(f"The store's record {name} is damaged. {_REMEDY}") from error
 
@@ -73,7 +86,7 @@ class Ledger:
     def __init__(self, fence: Fence, state: Replay) -> None:
         self._fence = fence
         self._state = state
-        self._turn = asyncio.Lock()
+        self._turn, self._staging = asyncio.Lock(), asyncio.Lock()
 
     @classmethod
     async def read(cls, fence: Fence) -> "Ledger":
@@ -86,9 +99,23 @@ class Ledger:
 
     async def values(self) -> dict[str, bytes]:
         async with self._turn:
-            return dict(self._state.values)
+            return self._state.committed()
 
-    async def commit(self, changes: Changes) -> None:
+    async def commit_in_stages(self, changes: Changes) -> None:
+        stages, size_bytes = [dict[str, bytes]()], 0
+        for key, value in changes.items():
+            if value is not None:
+                if size_bytes >= _STAGED_AT_ONCE_BYTES:
+                    stages.append({})
+                    size_bytes = 0
+                stages[-1][key] = value
+                size_bytes += len(value)
+        async with self._staging:
+            for stage in stages[:-1]:
+                await self.commit({_STAGED + key: value for key, value in stage.items()})
+            await self.commit({**changes, **dict.fromkeys(itertools.chain(*stages[:-1]), True)})
+
+    async def commit(self, changes: _Recorded) -> None:
         async with self._turn:
             packed = await records.compress(msgspec.msgpack.encode(changes))
             size = await self._save(_name(self._state.number + 1, "changes"), packed)

@@ -107,6 +107,10 @@ class Term:
         """Set these keys, and delete those given None: all or none, durably, in the order of the calls."""
         await self._finish(self._ledger.commit(dict(changes)))
 
+    async def commit_in_stages(self, changes: Changes) -> None:
+        """As `commit`, but if the changes are large, later calls of `commit` may take effect first."""
+        await self._finish(self._ledger.commit_in_stages(dict(changes)))
+
     async def put_blobs(self, blobs: Iterable[bytes]) -> list[str]:
         """Store each durably, unless it is there already and undamaged. Returns their digests."""
         return await self._finish(self._blobs.put(list(blobs)))
