@@ -1,8 +1,10 @@
 """Tables of any shape give a batch of packets the interpreter's answers, also once rows have been deleted."""
 
+import contextlib
 import os
 from random import Random
 
+import numpy as np
 import pytest
 
 from tasuki import p4
@@ -100,3 +102,43 @@ def test_the_first_row_that_matches_and_has_not_been_deleted_wins(kinds, seed):
         feed(runner, history.records, stamp=2)
         check_revisions(program, runner, history, packets, [2])
         check_batch(runner, frames)
+
+
+@pytest.mark.parametrize("kind", ["range", "ternary"])
+def test_the_first_row_wins_although_a_large_table_sorts_its_rows_into_blocks(kind):
+    """The early rows, which stay in order, match next to nothing. Many later ones overlap."""
+    random, count = Random(kind), 70_000
+    program = program_with_a_table({"key": 32}, (p4.Key("key", p4.Field("flow", "key"), kind),), count)
+    lows = np.array([random.getrandbits(31) for _ in range(count)])
+    spans = np.array([(1 << random.randint(0, 24 * (number > 3000))) - 1 for number in range(count)])
+    lows &= -1 if kind == "range" else ~spans
+    rows = []
+    for number, (low, span) in enumerate(zip(lows.tolist(), spans.tolist(), strict=True), 1):
+        match = p4.Range(low, low + span) if kind == "range" else p4.Masked(low, 0xFFFF_FFFF ^ span)
+        rows.append(p4.Entry((match,), (p4.Call("answer", (number,)),)))
+    segment = Segment(program)
+    runner = segment.bind(segment.load_bank(p4.Entries({"table": p4.TableEntries(tuple(rows))})))
+    highs = lows + spans
+    for key in random.choices(lows.tolist(), k=3000):
+        first = 1 + np.argmax((lows <= key) & (key <= highs))
+        assert samples.out_of(runner.process(1, samples.frame(rest=key.to_bytes(4)))) == first
+
+
+@pytest.mark.parametrize("kinds", KEY_KINDS, ids="-".join)
+def test_a_damaged_index_is_refused_or_gives_only_the_tables_own_rows(kinds):
+    random = Random(str(kinds))
+    for size in (200, 2500):
+        program, entries, frames = draw_table(kinds, size, random)
+        segment = Segment(program)
+        bank, [shape] = segment.load_bank(entries), segment.image.compiled.shapes
+        words, intact = memoryview(bank.words).cast("I"), bytes(bank.words)
+        index_at = 2 * (
+            4 + shape.range_words + (len(entries.of("table").rows) + 1) * (2 * shape.key_words + 1)
+        )
+        for _ in range(40 * EFFORT):
+            bank.words[:] = intact
+            for place in random.choices(range(index_at, len(words))[: random.choice([40, 9999])], k=3):
+                words[place] = random.choice([0, 1 << 31]) | random.getrandbits(random.randint(1, 31))
+            with contextlib.suppress(ValueError):
+                runner = segment.bind(bank)
+                assert all(samples.out_of(runner.process(1, frame)) <= size for frame in frames)

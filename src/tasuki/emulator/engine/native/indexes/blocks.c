@@ -84,7 +84,7 @@ WITH_WIDEST_VECTORS static void draw_sample(Builder *self, const Member *members
     }
 }
 
-/* For a `Member` or a `Filter`. */
+/* For a `Member`, a `Filter` or a row's number. */
 static int by_first_field(const void *a, const void *b) {
     return (*(const u32 *)a > *(const u32 *)b) - (*(const u32 *)a < *(const u32 *)b);
 }
@@ -190,6 +190,8 @@ static void add_tier(Builder *self, u32 start, u32 stop) {
         (divides ? divide : fill_blocks)(self, (const u32 *)rows.bytes, rows.used / sizeof(u32));
         divides = self->leftover_rows.used < rows.used / 2;
         release(&rows);
+        if (self->leftover_rows.used)
+            qsort(self->leftover_rows.bytes, self->leftover_rows.used / sizeof(u32), sizeof(u32), by_first_field);
     }
 }
 
