@@ -61,6 +61,7 @@ from tasuki.rollout import (
     has_overdue_drops,
     reconciler,
 )
+from tasuki.rollout.focus import changing
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import Kept
@@ -197,6 +198,11 @@ class Leader:
     def frozen(self) -> str | None:
         """Why nothing may change, if the store has fallen behind the nodes."""
         return self._reconciler.frozen
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a request or a rollout is under way."""
+        return bool(self._tickets or changing(self.situation()))
 
     def situation(self) -> Situation:
         """Return the state in force, with reports at least as late as any that the reconciler has seen.

@@ -14,6 +14,7 @@ import uvloop
 from tasuki.addresses import host_and_port
 from tasuki.control import ledger, lineage, old_entries, schema
 from tasuki.control.builds import compile_version
+from tasuki.control.collecting import collect_garbage
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
 from tasuki.control.forgetting import forget_counts
 from tasuki.control.hangs import die_if_hung
@@ -44,7 +45,7 @@ log = structlog.get_logger()
 def run_orchestrator(settings: OrchestratorSettings) -> None:
     # While a thread computes, the event loop waits this long at each of a write's forty events.
     sys.setswitchinterval(0.0002)
-    gc.set_threshold(50_000, 20, 100)  # The state is large and long-lived, and has no cycles to find.
+    gc.set_threshold(50_000, 0, 1 << 30)  # `collect_garbage` comes first, and alone makes full collections.
     try:
         uvloop.run(_run(settings))
     except* (IncompatibleError, DamagedError) as errors:
@@ -96,6 +97,7 @@ async def _run(settings: OrchestratorSettings) -> None:
         ):
             tasks.create_task(die_if_hung())
             server = ServerContext(settings, store)
+            tasks.create_task(collect_garbage(lambda: not (server.leader and server.leader.is_busy)))
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:
                 term = await campaign(
