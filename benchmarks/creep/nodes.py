@@ -5,6 +5,8 @@ from dataclasses import replace
 from functools import partial
 from itertools import count
 
+from msgspec import structs
+
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
 from tasuki.forwarding.terms import Holding, Standing, Vote
@@ -55,17 +57,17 @@ class InstantNodes:
                 )
         kept = {each: last.registers[each] for each in config.kept_registers & last.registers.keys()}
         registers = _holdings(name, map(state.generations.__getitem__, progress), kept)
-        report = replace(last, generations=progress, registers=registers)
+        report = structs.replace(last, generations=progress, registers=registers)
         if report != self._reports[name]:
-            self._say(name, replace(report, revision=config.revision))
+            self._say(name, structs.replace(report, revision=config.revision))
 
     def _finish_loading(self, name: str) -> None:
         if last := self._reports.get(name):
             ready = dict.fromkeys(last.generations, Progress(Phase.READY))
-            self._say(name, replace(last, reprogramming=False, generations=ready))
+            self._say(name, structs.replace(last, reprogramming=False, generations=ready))
 
     def _say(self, name: str, report: NodeReport) -> None:
-        self._reports[name] = replace(report, sequence=report.sequence + 1)
+        self._reports[name] = structs.replace(report, sequence=report.sequence + 1)
         self._report(name, self._reports[name])
 
 

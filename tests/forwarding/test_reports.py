@@ -1,4 +1,4 @@
-from dataclasses import replace
+from msgspec import structs
 
 from tasuki.forwarding import NodeReport, Phase, Progress
 from tasuki.forwarding.reports import NO_REPORT, decode_report, encode_report, is_awaited, report_patch
@@ -18,13 +18,13 @@ def encoded(last: NodeReport, report: NodeReport) -> bytes:
 
 
 def without(generation: int) -> NodeReport:
-    return replace(
+    return structs.replace(
         CROWDED, generations={n: each for n, each in CROWDED.generations.items() if n != generation}
     )
 
 
 def test_a_report_costs_what_has_changed_however_many_deployments_cross_the_node():
-    later = replace(
+    later = structs.replace(
         without(7), sequence=2, rejected=None, counts={**CROWDED.counts, "tenant-3": {"entered": 9}}
     )
     assert decode_report(CROWDED, encoded(CROWDED, later)) == later

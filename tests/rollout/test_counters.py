@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import msgspec
 import pytest
+from msgspec import structs
 
 from tasuki.control import ledger, schema
 from tasuki.forwarding import NodeReport, Pipeline
@@ -50,7 +51,9 @@ def test_a_switch_that_stays_dead_is_reported_at_once_and_not_again_when_it_rest
     switch = next(name for name, node in world.leader.state.nodes.items() if segment in node.segments)
     process = world.wiring.processes[switch]
     report = process.report
-    process.report = lambda **options: (made := report(**options)) and replace(made, counting=(segment,))
+    process.report = lambda **options: (
+        (made := report(**options)) and structs.replace(made, counting=(segment,))
+    )
     process.stirred, process._last_report = True, ()
     world.until(lambda: world.leader.state.tallies[switch].counting)
     world.fail_node(switch, "kill", 20)
@@ -75,7 +78,7 @@ def test_routes_that_were_called_off_and_come_just_before_a_reprogramming_are_no
     if had_stopped:
         accounts.absorb(state, "s", NodeReport("first", 2, pipeline=7), None, 0.0)
     situation.update_node("s", pipeline=Pipeline(9, ()))
-    accounts.absorb(state, "s", replace(COUNTING, sequence=3), None, 0.0)
+    accounts.absorb(state, "s", structs.replace(COUNTING, sequence=3), None, 0.0)
     accounts.absorb(state, "s", NodeReport("first", 4, pipeline=9), None, 0.0)
     assert state.totals.get("a", Totals()).counter_losses == losses
 

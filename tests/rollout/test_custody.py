@@ -4,6 +4,7 @@ import contextlib
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from tasuki.control import ledger, lineage, recovery, schema
 from tasuki.forwarding import Export, Phase
@@ -582,7 +583,9 @@ def test_a_restore_books_the_counts_that_were_stored_for_a_stopped_or_dead_switc
         stop(cluster)
     saved, latest, switch = cluster.leader.state, cluster.leader.state.draft(), min(cluster.fabric.switches)
     silent_since_s, counted = None if is_stopped else 1.0, {"a:x": {"seen": {0: (20, 1280)}}}
-    latest.tallies[switch] = replace(latest.tallies[switch], counters=counted, silent_since_s=silent_since_s)
+    latest.tallies[switch] = structs.replace(
+        latest.tallies[switch], counters=counted, silent_since_s=silent_since_s
+    )
     state = restoring.restored(saved, cluster.fabric, after_serial=0, now_s=0, latest=latest)
     assert state.totals["a"].counter_losses == 1
 

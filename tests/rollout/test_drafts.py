@@ -1,8 +1,7 @@
 """An edit's outage begins with its compiler's draft, and only the finished build is stored."""
 
-from dataclasses import replace
-
 import pytest
+from msgspec import structs
 
 from tasuki.errors import InputError
 from tasuki.rollout import AdminState, Compiled, CompileJob, Receipt
@@ -87,7 +86,9 @@ def test_a_switch_that_rejects_a_draft_is_emptied_and_is_not_blocked():
     def rejecting(report):
         if report.pipeline not in drafted:
             return report
-        return replace(report, pipeline=0, rejected="It does not load.", rejected_revision=report.pipeline)
+        return structs.replace(
+            report, pipeline=0, rejected="It does not load.", rejected_revision=report.pipeline
+        )
 
     cluster.leader.heard = rejecting
     assert edit.end(REFUSAL) == REFUSAL

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from tasuki.fabric import Fabric, StageUse
 from tasuki.rollout import AdminState, Totals, intent, standbys
@@ -123,7 +124,7 @@ def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
     situation, standby = cluster.situation, holders(cluster)[1]
     model = cluster.fabric.switches[standby].model
     used = StageUse(sram_blocks=model.stages * model.sram_blocks_per_stage - 1 - spare_blocks)
-    report = replace(situation.observed.reports[standby], stages=(used,))
+    report = structs.replace(situation.observed.reports[standby], stages=(used,))
     situation = replace(situation, observed=observed_with(situation, {standby: report}))
     own = situation.state.target(cluster.deployment("a"))
     other = replace(own, build=cluster.build("c", "X", blocks=1))

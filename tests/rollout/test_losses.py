@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from tasuki.control.views import PacketCounts
 from tasuki.rollout import (
@@ -53,7 +54,7 @@ def without_news_of_one_end(situation: Situation) -> Situation:
     number, reports = situation.state.current("a").number, dict(situation.observed.reports)
     node = next(name for name, r in reports.items() if number in r.generations and r.generations[number].cut)
     unaware = replace(reports[node].generations[number], severed={})
-    reports[node] = replace(reports[node], generations={number: unaware})
+    reports[node] = structs.replace(reports[node], generations={number: unaware})
     return replace(situation, observed=observed_with(situation, reports))
 
 

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from tasuki.rollout import intent
 from tasuki.rollout.flips import release_to_run
@@ -25,7 +26,7 @@ def test_another_build_does_not_take_over_while_an_owner_awaits_its_cells():
     owner, number = holders(cluster, "a:r1")[0], situation.state.current("a").number
     report = situation.observed.reports[owner]
     awaiting = {**report.generations, number: replace(report.generations[number], confirmed=frozenset())}
-    report = replace(report, sequence=report.sequence + 1, generations=awaiting)
+    report = structs.replace(report, sequence=report.sequence + 1, generations=awaiting)
     situation = replace(situation, observed=observed_with(situation, {owner: report}))
     assert release_to_run(situation, deployment) == deployment.serving
 

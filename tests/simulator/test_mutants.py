@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from tasuki.control.domain.assignments import Assignments
 from tasuki.fabric import Refusal
@@ -104,7 +105,7 @@ def takes_the_flip_for_proof_that_a_switch_is_empty(patch):
                 number: replace(p, phase=Phase.CLOSED) if p.phase >= Phase.SUPERSEDED else p
                 for number, p in report.generations.items()
             }
-            return replace(report, generations=generations)
+            return structs.replace(report, generations=generations)
 
     patch.setattr(World, "leader_type", Credulous)
 

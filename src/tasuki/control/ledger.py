@@ -5,9 +5,9 @@ A tally changes with every packet count. Its `counters` seldom do, and may be hu
 
 import typing
 from collections.abc import Mapping
-from dataclasses import replace
 
 import msgspec
+from msgspec import structs
 
 from tasuki.rollout import TABLES, State
 from tasuki.rollout.hardware.records import Machine, Topology
@@ -50,7 +50,7 @@ def load_state(stored: Mapping[str, bytes]) -> State:
         getattr(state, table)[key] = _DECODERS[table].decode(value)
     for node, tally in list(state.tallies.items()):
         if counts := stored.get(f"{_IDLE_COUNTS}/{node}"):
-            state.tallies[node] = replace(tally, counters=_decode_idle_counts(counts))
+            state.tallies[node] = structs.replace(tally, counters=_decode_idle_counts(counts))
     return state
 
 
@@ -66,7 +66,7 @@ def changes(before: State, after: State) -> dict[str, bytes | None]:
 
 def _encode(record: object) -> bytes:
     if isinstance(record, Tally) and record.counters:
-        record = replace(record, counters={})
+        record = structs.replace(record, counters={})
     return msgspec.msgpack.encode(record)
 
 

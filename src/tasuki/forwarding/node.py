@@ -5,6 +5,8 @@ from bisect import bisect_right
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+import msgspec
+
 from tasuki.fabric import Demand, Layout, Port, StageUse
 from tasuki.forwarding.entries import Entry, Forward, Register, Run
 from tasuki.forwarding.pages import Page
@@ -228,8 +230,7 @@ class Progress:
         return self.cut, self.cut and self.down, self.buffered, registers
 
 
-@dataclass(frozen=True, slots=True)
-class NodeReport:
+class NodeReport(msgspec.Struct, frozen=True):
     """`boot` is drawn at random when the process starts, and `sequence` rises within a boot.
 
     `counts` are totals since boot, by deployment: `entered`, `replicated`, `delivered`, and each drop reason.
@@ -249,25 +250,25 @@ class NodeReport:
     reprogram_count: int = 0
     stages: tuple[StageUse, ...] = ()
     route_entries: int = 0
-    generations: Mapping[int, Progress] = field(default_factory=dict)
-    counts: Mapping[str, Mapping[str, int]] = field(default_factory=dict)
-    idle_counters: Mapping[str, Mapping[str, Mapping[int, tuple[int, int]]]] = field(default_factory=dict)
+    generations: Mapping[int, Progress] = {}
+    counts: Mapping[str, Mapping[str, int]] = {}
+    idle_counters: Mapping[str, Mapping[str, Mapping[int, tuple[int, int]]]] = {}
     rejected: str | None = None
     rejected_revision: int = 0
-    once_admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
-    probed: Mapping[str, bool] = field(default_factory=dict)
+    once_admitted: Mapping[int, Mapping[str, int]] = {}
+    probed: Mapping[str, bool] = {}
     """Whether each neighbour that it is to probe answers. One of which that is not known yet is left out."""
     has_left: bool = False
     """It has said goodbye to its neighbours, and is about to restart. So its counts are final."""
     counting: tuple[str, ...] = ()
-    strays: Mapping[int, int] = field(default_factory=dict)
+    strays: Mapping[int, int] = {}
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
-    former_users: Mapping[int, str] = field(default_factory=dict)
+    former_users: Mapping[int, str] = {}
     """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
-    registers: Mapping[str, Holding] = field(default_factory=dict)
+    registers: Mapping[str, Holding] = {}
     """Each that the node has cells of or votes for, also where it only keeps those."""
-    queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
-    queued_digests: Mapping[str, int] = field(default_factory=dict)
+    queued_packet_ins: Mapping[str, int] = {}
+    queued_digests: Mapping[str, int] = {}
     """By deployment, what waits for a controller: packet-ins at an endpoint, and digests at a switch.
 
     Each deployment that can queue any here is listed, since a crash leaves a gap in its counts.

@@ -6,10 +6,10 @@ and costs what has changed, however many deployments cross the node.
 
 import typing
 from collections.abc import Mapping
-from dataclasses import replace
 from typing import Any
 
 import msgspec
+from msgspec import structs
 
 from tasuki.forwarding.node import NodeReport, NodeRoutes, Phase, Progress
 from tasuki.forwarding.patches import patch_between, patched
@@ -58,7 +58,7 @@ def decode_report(last: NodeReport, encoded: bytes) -> NodeReport:
     base = NO_REPORT if is_first else last
     for name in patch.keys() & _MAPPINGS.keys():
         patch[name] = patched(getattr(base, name), patch[name])
-    return replace(base, **patch)
+    return structs.replace(base, **patch)
 
 
 def is_awaited(last: NodeReport, patch: ReportPatch, routes: Mapping[int, NodeRoutes]) -> bool:

@@ -5,8 +5,10 @@ to its deployments' *totals*. A deployment's counts are the sum of both.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
+
+from msgspec import structs
 
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
@@ -36,7 +38,7 @@ def absorb(
         tally = state.tallies[node]
     if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
         retire_pipeline(state, node, now_s)
-        tally = replace(tally, counters={})
+        tally = structs.replace(tally, counters={})
     if report.boot != tally.boot:
         for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
@@ -79,15 +81,17 @@ def absorb(
     )
 
 
-def date_silences(situation: Situation, before: State) -> None:
+def date_silences(situation: Situation, before: State, reporters: Iterable[str]) -> None:
     """Store since when each node that is out of reach has been so, and forget it once the node is back."""
     tallies, observed = situation.state.tallies, situation.observed
     for node in tallies.keys() & observed.down.keys():
         if tallies[node].silent_since_s is None:
-            tallies[node] = replace(tallies[node], silent_since_s=silent_since_s(situation, node, before))
-    for node in tallies.keys() & (observed.back.keys() - observed.down.keys()):
-        if tallies[node].silent_since_s is not None:
-            tallies[node] = replace(tallies[node], silent_since_s=None)
+            tallies[node] = structs.replace(
+                tallies[node], silent_since_s=silent_since_s(situation, node, before)
+            )
+    for node in reporters:
+        if tallies[node].silent_since_s is not None and node in observed.back and node not in observed.down:
+            tallies[node] = structs.replace(tallies[node], silent_since_s=None)
 
 
 def silent_since_s(situation: Situation, node: str, state: State) -> float:
@@ -127,7 +131,7 @@ def book_dead_queues(situation: Situation) -> None:
     for node in sorted(situation.observed.dead):
         if (tally := state.tallies.get(node)) and (tally.queued_packet_ins or tally.queued_digests):
             _count_lost_queues(state, node, tally, situation.now_s)
-            state.tallies[node] = replace(tally, queued_packet_ins={}, queued_digests={})
+            state.tallies[node] = structs.replace(tally, queued_packet_ins={}, queued_digests={})
 
 
 def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> None:
@@ -165,7 +169,7 @@ def with_latest_counts(given: State, observed: Observed) -> State:
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
                 kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
                 balances = _with_buffered(tally.balances, report)
-                state.tallies[node] = replace(
+                state.tallies[node] = structs.replace(
                     tally,
                     counts=kept,
                     balances=balances,
@@ -198,7 +202,7 @@ def have_tallies_moved(before: State, after: State) -> bool:
 
 
 def _redated(tally: Tally, like: Tally) -> Tally:
-    return replace(tally, sequence=like.sequence, heard_s=like.heard_s)
+    return structs.replace(tally, sequence=like.sequence, heard_s=like.heard_s)
 
 
 def retire_node(state: State, node: str, now_s: float) -> None:

@@ -9,6 +9,8 @@ from collections.abc import Iterator, Mapping, Set
 from dataclasses import replace
 from typing import NamedTuple
 
+from msgspec import structs
+
 from tasuki.errors import ConflictError
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Arrays, Cells, Checkpoint, Event, State, Tally, Totals
@@ -161,7 +163,7 @@ def forget_cells(
         if not _is_loaded(state, copy):
             continue
         tally = state.tallies[copy.switch]
-        state.tallies[copy.switch] = replace(tally, counters=_purged(tally.counters, copy, doomed))
+        state.tallies[copy.switch] = structs.replace(tally, counters=_purged(tally.counters, copy, doomed))
         if checkpoint := state.checkpoints.get(copy.switch):
             state.checkpoints[copy.switch] = Checkpoint(
                 _purged(checkpoint.counters, copy, doomed), _purged(checkpoint.overruled, copy, doomed)
@@ -198,7 +200,7 @@ def book_deaths(situation: Situation) -> None:
     for switch in sorted(situation.observed.dead):
         if (tally := state.tallies.get(switch)) and tally.counting and not tally.is_loss_booked:
             _book_lost_copies(state, switch, tally, situation.now_s)
-            state.tallies[switch] = replace(tally, is_loss_booked=True)
+            state.tallies[switch] = structs.replace(tally, is_loss_booked=True)
 
 
 def _book_lost_copies(state: State, switch: str, tally: Tally, now_s: float) -> None:

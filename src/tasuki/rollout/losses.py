@@ -14,8 +14,9 @@ Counts that come after their generation is forgotten, or never, are left to `set
 
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Set
-from dataclasses import replace
 from itertools import pairwise
+
+from msgspec import structs
 
 from tasuki.forwarding import Phase
 from tasuki.rollout.indexed import cached_while_alive, difference, differences, inverted
@@ -262,7 +263,7 @@ def date_reports(situation: Situation, before: State, reporters: Iterable[str]) 
         dates = dict(tally.elsewhere)
         for number in reports[source].generations.keys() & state.generations.keys():
             dates[number] = _elsewhere(before, state.generations[number], source)
-        state.tallies[source] = replace(tally, elsewhere=dates)
+        state.tallies[source] = structs.replace(tally, elsewhere=dates)
 
 
 def _elsewhere(state: State, generation: Generation, endpoint: str) -> Elsewhere:

@@ -126,7 +126,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
         accounts.absorb(
             situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
         )
-    accounts.date_silences(situation, before)
+    accounts.date_silences(situation, before, reporters)
     counters.book_deaths(situation)
     accounts.book_dead_queues(situation)
     losses.date_reports(situation, before, reporters)

@@ -11,6 +11,8 @@ is counted as lost. Where that takes a count which nobody has, the gap is report
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
+from msgspec import structs
+
 from tasuki.fabric import Fabric, Reason
 from tasuki.p4 import is_added
 from tasuki.place import Network, gate
@@ -212,7 +214,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
                 add_to_totals(state, name, counts=in_backup)
         ended = {n: g for n, g in latest.generations.items() if node in g.routing.entries}
         ended |= {n: latest.generations[s] for n, s in tally.stand_ins.items() if s in latest.generations}
-        state.tallies[node] = replace(
+        state.tallies[node] = structs.replace(
             state.tallies.get(node, Tally(boot=tally.boot)),
             counts=counts,
             admitted=tally.admitted,

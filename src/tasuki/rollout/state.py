@@ -5,6 +5,8 @@ from collections.abc import Iterator, Mapping, Set, Sized
 from dataclasses import dataclass, field, fields, replace
 from functools import cached_property
 
+import msgspec
+
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Page, Pipeline, Register, Run
@@ -464,8 +466,7 @@ class Elsewhere:
     received: int = 0
 
 
-@dataclass(frozen=True, slots=True)
-class Tally:
+class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last counts heard from a node, kept because the node may die.
 
     `deleted` are the deployments that no longer exist, and of which the node still reports counts.
@@ -476,30 +477,30 @@ class Tally:
     boot: str = ""
     sequence: int = 0
     pipeline: int = 0
-    counts: Mapping[str, Mapping[str, int]] = field(default_factory=dict)
-    balances: Mapping[int, int] = field(default_factory=dict)
-    counters: Mapping[str, Mapping[str, Cells]] = field(default_factory=dict)
-    admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
+    counts: Mapping[str, Mapping[str, int]] = {}
+    balances: Mapping[int, int] = {}
+    counters: Mapping[str, Mapping[str, Cells]] = {}
+    admitted: Mapping[int, Mapping[str, int]] = {}
     deleted: tuple[str, ...] = ()
-    elsewhere: Mapping[int, Elsewhere] = field(default_factory=dict)
+    elsewhere: Mapping[int, Elsewhere] = {}
     closed: tuple[int, ...] = ()
     left: tuple[int, ...] = ()
     """The generations of which it gave its final counts as it left, to be restarted."""
     counting: tuple[str, ...] = ()
     is_loss_booked: bool = False
     """Whether it is known to have died while it was counting, and that has been reported."""
-    strays: Mapping[int, int] = field(default_factory=dict)
+    strays: Mapping[int, int] = {}
     """By VNI, what it keeps for unopened ports. They are lost if it restarts."""
-    former_users: Mapping[int, str] = field(default_factory=dict)
+    former_users: Mapping[int, str] = {}
     """As in its report."""
     heard_s: float = 0.0
     """When a report of it was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
-    queued_packet_ins: Mapping[str, int] = field(default_factory=dict)
-    queued_digests: Mapping[str, int] = field(default_factory=dict)
+    queued_packet_ins: Mapping[str, int] = {}
+    queued_digests: Mapping[str, int] = {}
     """What waits here for a controller, by each deployment that can queue any. A restart loses it."""
-    stand_ins: Mapping[int, int] = field(default_factory=dict)
+    stand_ins: Mapping[int, int] = {}
     """By each of its generations that a restore has ended, the empty generation that stands for it."""
 
 
