@@ -20,6 +20,7 @@ from tasuki.place import Network, Outage, Routing
 from tasuki.rollout.budget import Budget
 from tasuki.rollout.indexed import IndexedTable, Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
+from tasuki.rollout.milestones import is_short_of_a_milestone
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.route_orders import RouteOrders
 from tasuki.rollout.run_states import RunCause, next_run_state
@@ -56,6 +57,8 @@ class Observed:
     """Until every node is heard of, a silent one cannot be told from an empty one, so nothing is planned."""
     news: int = 0
     """Rises with every change but one of counts."""
+    pressing_news: int = 0
+    """Rises with those changes that are worth a step of the planner at once."""
     is_outranked: bool = False
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
     lagging: frozenset[int] = frozenset()
@@ -136,7 +139,7 @@ class Observer:
         self._held_up_since_s: dict[int, float] = {}
         self._latest_revision = 0
         self._pipelines = Stamp()
-        self._news = 0
+        self._news = self._minor_news = 0
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
         self._failing: frozenset[str] = frozenset()
@@ -153,6 +156,7 @@ class Observer:
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
                 news=self._news,
+                pressing_news=self._news - self._minor_news,
                 pipelines=self._pipelines,
                 outlines=self._outlines.snapshot,
                 sram_blocks=self._sram_blocks.snapshot,
@@ -170,8 +174,11 @@ class Observer:
             )
         return self._snapshot
 
-    def hear(self, node: str, report: NodeReport | None, now_s: float) -> bool:
-        """Take in a report, or None for a node out of reach. Say whether the planner should look at once."""
+    def hear(self, node: str, report: NodeReport | None, now_s: float, state: State | None = None) -> bool:
+        """Take in a report, or None for a node out of reach. Say whether the planner should look at once.
+
+        Given the `state` in force, it knows which reports are short of a milestone: see `milestones.py`.
+        """
         self._snapshot = None
         self._unheard.discard(node)
         earlier = self._reports.get(node)
@@ -194,16 +201,29 @@ class Observer:
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
-            is_news = is_news or any(_has_moved_on(live_before.get(n), each) for n, each in changed.items())
             if node in self._down:
                 self._back[node] = now_s - self._down.pop(node)
-        if is_news:
-            self._news += 1
-            self._index(node, report, changed)
-            self._mishaps += not goes_well or node in self._ailing
-            if self._troubles or self._troubled_since_s:
-                self._date_troubles(node, report, now_s)
-        return is_news
+        moved_on = [n for n, each in changed.items() if _has_moved_on(live_before.get(n), each)]
+        if not (is_news or moved_on):
+            return False
+        self._news += 1
+        self._index(node, report, changed)
+        self._mishaps += not goes_well or node in self._ailing
+        if self._troubles or self._troubled_since_s:
+            self._date_troubles(node, report, now_s)
+        elif state and goes_well and not is_news and self._can_wait(state, node, moved_on, live_before):
+            self._minor_news += 1
+            return False
+        return True
+
+    def _can_wait(self, state: State, node: str, moved_on: list[int], before: Mapping[int, Progress]) -> bool:
+        for number in moved_on:
+            generation = state.generations.get(number)
+            if generation and not self._down.keys().isdisjoint(generation.routing.entries.keys()):
+                return False
+            if not is_short_of_a_milestone(state, self._reports, node, number, before.get(number)):
+                return False
+        return True
 
     def _note_sender(self, node: str) -> None:
         if len(self._senders) >= _KEPT_SENDERS:

@@ -20,7 +20,7 @@ class StepTiming:
     def note_step(self, situation: Situation) -> frozenset[str] | None:
         """Note that a step begins, and return its `Situation.focus`."""
         self._last_step_s = situation.now_s
-        self._seen_news = situation.observed.news
+        self._seen_news = situation.observed.pressing_news
         self._lull_awaited_since_s = None
         self.is_planners_turn = False
         return self._focus.of_step(situation)
@@ -65,5 +65,5 @@ class StepTiming:
                 self._lull_awaited_since_s = now_s
             lull_s = max(situation.observed.down.values()) + policy.lull_s
             return min(lull_s, self._lull_awaited_since_s + policy.longest_wait_for_a_lull_s)
-        has_news = situation.observed.news != self._seen_news
+        has_news = situation.observed.pressing_news != self._seen_news
         return max(self._not_before_s, now_s if has_news else self._focus.ticked_s + policy.tick_s)
