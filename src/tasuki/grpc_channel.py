@@ -82,13 +82,13 @@ class NodeChannel(GrpcChannel):
     async def _open(self) -> H2Protocol:
         host = str(self._host)
         connection = await tcp.connect(host, int(self._port or 0))
-        transport, protocol = await asyncio.get_running_loop().create_connection(
+        _, protocol = await asyncio.get_running_loop().create_connection(
             self._protocol_factory,
             sock=connection,
             ssl=self._ssl,
             server_hostname=host if self._ssl else None,
         )
-        self._socket = transport.get_extra_info("socket")
+        self._socket = connection  # The transport's stand-in makes a new socket object for every call.
         return protocol
 
 

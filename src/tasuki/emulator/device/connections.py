@@ -22,13 +22,13 @@ MOST_BYTES_FROM_A_STRANGER = 64 << 10
 class Connection(H2Protocol):
     """`settled` is set once the peer is trusted, or gone."""
 
-    def __init__(self, plain: H2Protocol, by_peer: dict[object, "Connection"], *, trusted: bool) -> None:
+    def __init__(self, plain: H2Protocol, sock: socket.socket, by_peer: dict[object, "Connection"], *, trusted: bool) -> None:
         super().__init__(plain.handler, plain.config, plain.h2_config)
         self.trusted = False
         self.settled = asyncio.Event()
         self._by_peer = by_peer
         self._peer: object = None
-        self._socket: socket.socket | None = None
+        self._socket = sock
         self._unproven_bytes = 0
         self._gate: FrameGate | None = None
         if trusted:
@@ -36,7 +36,7 @@ class Connection(H2Protocol):
 
     @property
     def has_no_path(self) -> bool:
-        return self._socket is not None and tcp.is_unacknowledged(self._socket)
+        return tcp.is_unacknowledged(self._socket)
 
     def trust(self) -> None:
         self.trusted = True
@@ -46,7 +46,6 @@ class Connection(H2Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._peer = transport.get_extra_info("peername")
-        self._socket = transport.get_extra_info("socket")
         self._by_peer[self._peer] = self
         super().connection_made(transport)
         if not self.trusted:
@@ -84,7 +83,7 @@ class GuardedServer(Server):
     async def handshake(self, sock: socket.socket, origin: Origin) -> None:
         """Serves a connection. Its peer is trusted for its certificate, for its user, or after `trust`."""
         trusted = self._tls is not None or is_own_user(origin)
-        connection = Connection(self._protocol_factory(), self._by_peer, trusted=trusted)
+        connection = Connection(self._protocol_factory(), sock, self._by_peer, trusted=trusted)
         loop = asyncio.get_running_loop()
         transport, _ = await loop.connect_accepted_socket(
             lambda: connection, sock, ssl=server_context(self._tls)
