@@ -11,11 +11,11 @@ from tasuki.errors import ConflictError, ForbiddenError, InputError, Unavailable
 from tasuki.forwarding import Pipeline
 from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.wire.p4runtime.client import NodeClient
-from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack
+from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, PrepareBanksOrder, pack
 from tasuki.wire.p4runtime.service import ElectionId
-from tests.control.domain.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
+from tests.control.domain.rig import BLOBS, FABRIC, MODEL, NODES, bank, directory_of, line_routes, segment
 from tests.support.keyrings import keyring
-from tests.support.waiting import PATIENCE_S
+from tests.support.waiting import PATIENCE_S, until
 
 
 @pytest.fixture
@@ -36,6 +36,24 @@ async def bidding(directory, epoch, assignment):
 def loading(boot, revision, number=1):
     loaded = segment()
     return DeviceConfig(boot, revision, Pipeline(number, (loaded,)), {loaded.program: BLOBS[loaded.program]})
+
+
+async def test_a_bank_that_is_prepared_in_an_outage_is_held_only_once_a_change_adds_it():
+    slow = replace(FABRIC.switches["s0"], model=replace(MODEL, reprogram_ms=3000))
+    directory, key = directory_of(NODES, ()), BankKey("marker", bank(11))
+    async with (
+        serving("s0", replace(FABRIC, switches={**FABRIC.switches, "s0": slow}), directory) as device,
+        bidding(directory, 1, 1) as client,
+    ):
+        boot = (await client.inventory()).boot
+        outage = asyncio.create_task(client.reprogram(loading(boot, 1)))
+        await until(lambda: device.report().reprogramming)
+        orders = [PrepareBanksOrder(pipeline, {key: BLOBS[key.digest]}) for pipeline in (2, 1)]
+        assert await asyncio.gather(*map(client.ask, orders)) == [b"false", b"true"]
+        await outage
+        assert not (await client.inventory()).banks
+        await client.write(Change(boot, 2, add_banks={key: b""}))
+        assert (await client.inventory()).banks == {key}
 
 
 @pytest.mark.parametrize("successor", [(1, 6), (2, 1), (1, 5)], ids=["controller", "leader", "connection"])

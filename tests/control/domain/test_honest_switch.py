@@ -48,6 +48,30 @@ async def test_reprogramming_takes_at_least_the_models_time(leader):
     assert clock() - began >= 0.99 * MODEL.reprogram_ms / 1000
 
 
+async def routes_in_an_outage(leader, hosts, bank_digest):
+    leader.send("s0", reprogram=Pipeline(1, (segment(),)))
+    await until(lambda: any(report and report.reprogramming for report in leader.history["s0"]))
+    for node, routes in line_routes(1, bank_digest, hosts.address).items():
+        leader.send(node, routes=(replace(routes, loading=frozenset({"s0"})),))
+
+
+async def test_routes_and_banks_that_come_in_an_outage_are_installed_only_after_it(leader, hosts):
+    began_s = asyncio.get_running_loop().time()
+    await routes_in_an_outage(leader, hosts, bank(11))
+    await leader.reach(1, Phase.READY)
+    assert asyncio.get_running_loop().time() - began_s >= 0.99 * MODEL.reprogram_ms / 1000
+    assert not any(each.reprogramming and each.generations for each in filter(None, leader.history["s0"]))
+    leader.send("left", commits={"marker": (1,)})
+    await leader.reach(1, Phase.AWAKE)
+    assert await hosts.pass_through(3) == [11] * 3
+
+
+async def test_a_bank_that_comes_in_an_outage_and_does_not_fit_is_rejected(leader, hosts):
+    await routes_in_an_outage(leader, hosts, bank(11, kinds=range(5)))
+    assert "marks" in await leader.outcome("s0")
+    assert (leader["s0"].pipeline, leader["s0"].generations) == (1, {})
+
+
 async def test_a_switch_keeps_its_counts_through_reprogramming(leader, hosts):
     await leader.deploy(1, bank(11, kinds=[0x86DD]), hosts.address)
     hosts.send(4)

@@ -7,16 +7,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+import msgspec
 import structlog
 
 from tasuki.control.domain.blobs import Blobs
-from tasuki.control.domain.holdings import Holdings, Wanted
+from tasuki.control.domain.holdings import Holdings, Wanted, banks_of_all
 from tasuki.control.domain.messages import Configure, FromController, Outranked, Relay, Report
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
-from tasuki.wire.p4runtime.externs import DeviceConfig, Query, RecableOrder
+from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, PrepareBanksOrder, Query, RecableOrder
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
@@ -59,14 +60,14 @@ class Driver:
         self._write_timer: asyncio.TimerHandle | None = None
         self._client: NodeClient | None = None
         self._dialled = asyncio.Event()
-        self._outranked = self._is_reprogramming = False
+        self._banks_have_come = asyncio.Event()
+        self._outranked = False
         self._feeds: asyncio.Queue[bytes] = asyncio.Queue(_MOST_QUEUED_FEEDS)
 
     def configure(self, config: Configure) -> None:
         self._wanted = Wanted.after(self._wanted, config, time.monotonic())
-        if self._is_reprogramming:  # The banks are then at hand when the outage ends.
-            routes = self._wanted.routes.values()
-            self._around.blobs.prefetch(key.digest for each in routes for key in each.banks)
+        if any(each and each.banks for each in config.routes.values()):
+            self._banks_have_come.set()
         if self._write_timer:
             self._write_timer.cancel()
         if (wait_s := self._wanted.due_s - time.monotonic()) > 0:
@@ -189,11 +190,8 @@ class Driver:
             return
         if pipeline := holdings.pipeline_to_load(config):
             programs = await blobs.get(segment.program for segment in pipeline.segments)
-            self._is_reprogramming = True
-            try:
-                await client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
-            finally:
-                self._is_reprogramming = False
+            loading = DeviceConfig(config.boot, config.revision, pipeline, programs)
+            holdings.prepared_banks = await self._reprogram(client, loading)
             holdings.note_loaded(config, pipeline)
             if self._config_changed.is_set():  # Routes have come during the outage, and are awaited.
                 return
@@ -202,5 +200,27 @@ class Driver:
             await client.ask(order)
         change = holdings.change(wanted, contents)
         # A bank may be large, and on the stream it would hold up probes and other tenants' feeds.
-        await (client.write(change) if change.add_banks else client.write_on_stream(change))
+        await (client.write(change) if contents else client.write_on_stream(change))
         holdings.note_written(wanted, change)
+
+    async def _reprogram(self, client: NodeClient, order: DeviceConfig) -> frozenset[BankKey]:
+        """Returns the banks that the switch has parsed during its outage, since their routes came early."""
+        self._banks_have_come.clear()
+        preparing = asyncio.create_task(self._prepare_banks(client, order.pipeline.number))
+        try:
+            await client.reprogram(order)
+            return await preparing if self._banks_have_come.is_set() else frozenset()
+        finally:
+            preparing.cancel()
+
+    async def _prepare_banks(self, client: NodeClient, pipeline: int) -> frozenset[BankKey]:
+        await self._banks_have_come.wait()
+        keys = banks_of_all(self._wanted.routes if self._wanted else {})
+        with contextlib.suppress(TasukiError):  # The write that follows meets the same, and deals with it.
+            contents = await self._around.blobs.get(key.digest for key in keys)
+            answer = await client.ask(
+                PrepareBanksOrder(pipeline, {key: contents[key.digest] for key in keys})
+            )
+            if msgspec.json.decode(answer):
+                return keys
+        return frozenset()

@@ -39,6 +39,8 @@ class Holdings:
     """What a node holds, as one session knows it. Nobody else can write while the session lasts."""
 
     def __init__(self, inventory: Inventory) -> None:
+        self.prepared_banks: frozenset[BankKey] = frozenset()
+        """The next write need not bring the contents of these."""
         self._held = inventory
         self._commits_written: Mapping[str, tuple[int, ...]] = {}
 
@@ -54,7 +56,8 @@ class Holdings:
         self._commits_written = {}
 
     def banks_to_add(self, wanted: Wanted) -> frozenset[BankKey]:
-        return _banks(self._to_install(wanted)) - self._held.banks
+        """Return the banks whose contents the next write must bring."""
+        return banks_of_all(self._to_install(wanted)) - self._held.banks - self.prepared_banks
 
     def cells_to_restore(self, wanted: Wanted) -> list[RestoreOrder]:
         """Return what must reach the node ahead of the `change`."""
@@ -63,16 +66,18 @@ class Holdings:
     def change(self, wanted: Wanted, contents: Mapping[str, bytes]) -> Change:
         """Return the one write that is needed. `contents` has each of `banks_to_add`, by its digest."""
         held, config, new = self._held, wanted.config, self._to_install(wanted)
-        banks = _banks(new)
+        banks = banks_of_all(new)
         if held.banks:
-            banks |= _banks({n: wanted.routes[n] for n in held.generations & wanted.routes.keys()})
+            banks |= banks_of_all({n: wanted.routes[n] for n in held.generations & wanted.routes.keys()})
         commits = patch_between(self._commits_written, wanted.commits)
         return Change(
             config.boot,
             config.revision,
             remove_generations=held.generations.difference(wanted.routes),
             remove_banks=held.banks - banks,
-            add_banks={key: contents[key.digest] for key in banks - held.banks},
+            add_banks={
+                key: b"" if key in self.prepared_banks else contents[key.digest] for key in banks - held.banks
+            },
             add_routes=tuple(each.encoded for each in new.values()),
             commits={name: numbers for name, numbers in commits.items() if numbers is not None},
             forget=config.forget,
@@ -90,7 +95,7 @@ class Holdings:
         generations = (held.generations - change.remove_generations).union(self._to_install(wanted))
         banks = (held.banks - change.remove_banks).union(change.add_banks)
         self._held = Inventory(change.boot, change.revision, held.pipeline, generations, banks)
-        self._commits_written = wanted.commits
+        self._commits_written, self.prepared_banks = wanted.commits, frozenset()
 
     def _to_install(self, wanted: Wanted) -> Routes:
         """Leave out the committed generations that the node lacks: it has missed their start."""
@@ -102,5 +107,5 @@ class Holdings:
         }
 
 
-def _banks(routes: Routes) -> frozenset[BankKey]:
+def banks_of_all(routes: Routes) -> frozenset[BankKey]:
     return frozenset(key for each in routes.values() for key in each.banks)

@@ -74,6 +74,8 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.RecableOrder(cabling, added):
             device.recable(cabling, added)
             return b""
+        case externs.PrepareBanksOrder(pipeline, banks):
+            return msgspec.json.encode(await device.prepare_banks(pipeline, banks))
         case externs.PacketCountsQuery(deployment):
             return msgspec.json.encode(device.node.counts_of(deployment))
         case externs.SampleOrder(deployment, goes_on):

@@ -22,10 +22,10 @@ from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
-from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
+from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
-from tasuki.errors import InputError
+from tasuki.errors import InputError, TasukiError
 from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
 from tasuki.forwarding.epochs import of_epoch
@@ -84,6 +84,8 @@ class Device:
         self._changing = asyncio.Lock()
         self.counters_turn = asyncio.Lock()
         self._outage: asyncio.Task[None] | None = None
+        self._compiling: asyncio.Task[Tables] | None = None
+        self._prepared_banks: Mapping[BankKey, HeldBank] = {}
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
@@ -209,8 +211,7 @@ class Device:
             await self._in_service()
             require_current(self.name, self._boot, self._revision, change)
             with self._reporting_rejection(change.revision, authorise):
-                load = functools.partial(self.tables.after, change, self._loader)
-                tables = await in_worker(load) if change.add_banks else load()
+                tables = await self._tables_after(change)
                 routes = routes_after(change, self.routes, self.name, self._neighbours)
                 self._check_routes(routes, tables)
                 authorise()
@@ -228,6 +229,37 @@ class Device:
                 self.reporter.state_changed()
             else:
                 self.reporter.progressed()
+
+    async def _tables_after(self, change: Change) -> Tables:
+        prepared = {key: bank for key, bank in self._prepared_banks.items() if key in change.add_banks}
+        self._prepared_banks, tables = {}, self.tables
+        if not (change.add_banks or change.remove_banks):
+            return tables
+        others = {key: content for key, content in change.add_banks.items() if key not in prepared}
+        tables, change = (
+            replace(tables, banks={**tables.banks, **prepared}),
+            replace(change, add_banks=others),
+        )
+        load = functools.partial(tables.after, change, self._loader)
+        return await in_worker(load) if others else load()
+
+    async def prepare_banks(self, pipeline: int, banks: Mapping[BankKey, bytes]) -> bool:
+        """Carry out a `PrepareBanksOrder`. What is wrong with a bank is left for its change to report."""
+        if (compiling := self._compiling) is None:
+            return False
+        change = Change(self._boot, self._revision, add_banks=banks)
+        try:
+            tables = await asyncio.shield(compiling)
+            if tables.pipeline.number != pipeline:
+                return False
+            filled = await in_worker(tables.after, change, self._loader)
+        except TasukiError:
+            return False
+        is_unchanged = self.tables is tables and not self._changing.locked()
+        is_still_due = compiling is self._compiling or is_unchanged
+        if is_still_due:
+            self._prepared_banks = filled.banks
+        return is_still_due
 
     def _drop_cleared_counts(self, commits: Mapping[str, tuple[int, ...]]) -> None:
         """Drops a segment's counts from before the epochs that run it, once one of those is committed."""
@@ -285,15 +317,16 @@ class Device:
         self._digests.follow({}, self.tables)
         self.replicas.keep_only(())
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
+        self._prepared_banks = {}
         self.reporter.state_changed()
 
     async def _sit_out(self, check: Callable[[], FittingPipeline], outage_s: float) -> None:
-        compiling = asyncio.create_task(in_worker(lambda: self._compile(check())))
+        self._compiling = asyncio.create_task(in_worker(lambda: self._compile(check())))
         await asyncio.sleep(outage_s)
         try:
-            self.tables = await compiling
+            self.tables = await self._compiling
         finally:
-            self._outage = None
+            self._outage = self._compiling = None
             self._reprogram_count += 1
             shrink_soon()
             self.node.bring_up()

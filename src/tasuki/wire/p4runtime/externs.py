@@ -253,8 +253,19 @@ class RecableOrder(_Query, frozen=True):
     added: Mapping[str, NodeAddresses]
 
 
+class PrepareBanksOrder(_Query, frozen=True):
+    """Has a switch parse banks while it sits out the outage for this pipeline. The answer says if it has.
+
+    It holds none of them yet. Only its next `Change` may add them, and need not bring their contents.
+    """
+
+    pipeline: int
+    banks: Mapping[BankKey, bytes]
+
+
 Order = (
     OfferOrder
+    | PrepareBanksOrder
     | ForgetOrder
     | RecableOrder
     | FillOrder
