@@ -35,6 +35,9 @@ class Blobs:
         document = await self.get(digest)
         return Stored(document, await self.get(name) if (name := texts_named_in(document)) else b"")
 
+    def cached(self, digest: str) -> bytes | None:
+        return self._cache.get(digest)
+
     @contextlib.contextmanager
     def reading(self, state: State) -> Iterator[None]:
         """Keeps what `state` names, for a reader who gets one blob after another while the state moves on."""

@@ -143,6 +143,7 @@ class Leader:
             settings.directory,
             epoch=term.epoch,
             blob=self.blobs.get,
+            cached_blob=self.blobs.cached,
             on_report=self._hear,
             on_death=self._observer.hear_of_death,
             on_fed=lambda node, fed: self.entries.hear(node, fed),
@@ -348,6 +349,7 @@ class Leader:
             self._carry_out(machine.handle(event, self._now_s()))
         if machine.stored is not was_stored:
             self.watches.review()
+            await asyncio.sleep(0)  # The event loop writes the configs out only between two tasks.
         self.entries.frozen = machine.frozen
         if machine.frozen and not was_frozen:
             await self.term.confirm()  # A deposed leader sees the same, and ends here.
@@ -404,7 +406,7 @@ class Leader:
         self._woken.set()
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
-        is_news = self._observer.hear(node, report, self._now_s())
+        is_news = self._observer.hear(node, report, self._now_s(), self.state)
         can_wait = report is not None and self._reconciler.is_mid_decision
         if is_news and not can_wait:
             self._woken.set()

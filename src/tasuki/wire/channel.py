@@ -45,7 +45,7 @@ class Channel(Generic[Incoming, Outgoing]):
 
     def flush(self) -> None:
         data, self._unsent = b"".join(self._unsent), []
-        if self._writer.is_closing():
+        if not data or self._writer.is_closing():
             return
         if self._writer.transport.get_write_buffer_size() > _MOST_UNSENT_BYTES:
             self.close()

@@ -30,14 +30,12 @@ class Blobs:
             contents[name] = content
         return contents
 
-    def prefetch(self, digests: Iterable[str]) -> None:
-        for name in digests:
-            self._future(name)
-
     def arrived(self, name: str, content: bytes | None) -> None:
+        """Take in content that was asked for, or that the leader has sent ahead."""
         if content is not None and digest(content) != name:
             content = None
-        self._awaited.pop(name).set_result(content)
+        if awaited := self._awaited.pop(name, None):
+            awaited.set_result(content)
         if content is not None and len(content) <= _MOST_BYTES:
             self._held[name] = content
 

@@ -15,6 +15,7 @@ from functools import partial
 
 import msgspec
 import structlog
+from cachetools import LRUCache
 from grpclib.const import Status
 
 from tasuki.control.domain import messages
@@ -22,7 +23,7 @@ from tasuki.control.domain.assignments import Assignments
 from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
 from tasuki.forwarding.controller_queue import Batch, Reading
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.feeds import Fed, Feed
@@ -41,6 +42,7 @@ _STORM_S = 15.0
 _HANDSHAKE_TIMEOUT_S = 1.5
 _DEAD_INTERVAL_WHEN_DIALLING = 4
 _BELOW_EVERY_EPOCH = -1
+_PROGRAMS_A_CONTROLLER_KEEPS = 64  # Roughly. It fetches any that it lacks after all.
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_fed = msgspec.msgpack.Decoder(Fed).decode
@@ -59,6 +61,7 @@ class ControllerStatus:
 class _Connection:
     channel: _ControllerChannel
     answers: dict[int, asyncio.Future[messages.Answer | None]] = field(default_factory=dict)
+    sent_ahead: LRUCache[str, None] = field(default_factory=lambda: LRUCache(_PROGRAMS_A_CONTROLLER_KEEPS))
 
     def settle(self, number: int, answer: messages.Answer | None) -> None:
         future = self.answers.get(number)
@@ -146,10 +149,10 @@ async def highest_epoch(directory: Directory) -> int:
 class Fleet:
     """For one leader's one epoch. It reaches nodes only while `run` runs.
 
-    `blob` fetches a program or bank by digest. `on_report` gets None when a live controller cannot reach
-    the node, and `on_death` follows if its process is known to be gone. The loss of a controller says
-    nothing about its nodes. `ahead` is the epoch of any later leader that a node or controller has seen:
-    this one is deposed, or the store has gone back.
+    `blob` fetches a program or bank by digest, and `cached_blob` gives one that is at hand.
+    `on_report` gets None when a live controller cannot reach the node, and `on_death` follows if its process
+    is known to be gone. The loss of a controller says nothing about its nodes. `ahead` is the epoch of any
+    later leader that a node or controller has seen: this one is deposed, or the store has gone back.
     Once the fabric has changed, controllers and nodes are told of the `cabled` one, and of the nodes `added`.
     No share is kept for the controllers that a `RollCall` has found `absent`.
     """
@@ -162,6 +165,7 @@ class Fleet:
         epoch: int,
         blob: Callable[[str], Awaitable[bytes]],
         on_report: Callable[[str, NodeReport | None], None],
+        cached_blob: Callable[[str], bytes | None] = lambda digest: None,
         on_fed: Callable[[str, Fed], None] = lambda node, fed: None,
         on_death: Callable[[str], None] = lambda node: None,
         cabled: Fabric | None = None,
@@ -171,7 +175,7 @@ class Fleet:
         self.ahead: int | None = None
         self._directory = directory
         self._epoch = epoch
-        self._blob = blob
+        self._blob, self._cached_blob = blob, cached_blob
         self._on_report = on_report
         self._on_fed = on_fed
         self._on_death = on_death
@@ -201,6 +205,8 @@ class Fleet:
     def configure(self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True) -> None:
         """Never waits. A node's latest config replaces its earlier ones, sent or not."""
         self._assignments.configure(configs, is_urgent=is_urgent)
+        for connection in self._connections.values():
+            connection.channel.flush()
 
     def feed(self, node: str, feed: Feed) -> None:
         """Never waits, and the feed may be lost."""
@@ -405,4 +411,13 @@ class Fleet:
 
     def _send(self, controller: str, message: FromLeader) -> None:
         if connection := self._connections.get(controller):
+            if isinstance(message, messages.Configure) and message.reprogram:
+                self._send_ahead(connection, message.reprogram)
             connection.channel.send(message)
+
+    def _send_ahead(self, connection: _Connection, pipeline: Pipeline) -> None:
+        """A controller that had to fetch the programs would wait for this busy thread, and so the outage."""
+        for digest in (segment.program for segment in pipeline.segments):
+            if digest not in connection.sent_ahead and (content := self._cached_blob(digest)):
+                connection.sent_ahead[digest] = None
+                connection.channel.send(messages.Blob(digest, content))
