@@ -25,7 +25,7 @@ from tasuki.store import (
 )
 from tasuki.store.backends.interface import KeyRange
 from tasuki.store.election import bid
-from tasuki.store.fence import HEAD_KEY
+from tasuki.store.fence import HEAD_KEY, Head
 from tests.support.waiting import until
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
@@ -222,6 +222,19 @@ async def test_blobs_of_any_size_come_back(store):
     async with leading(store) as term:
         for blob in blobs[:5]:
             assert await term.get_blob(digest(blob)) == blob
+
+
+async def writes_so_far(store):
+    return Head.decode(await store.get(HEAD_KEY)).writes
+
+
+async def test_puts_that_wait_for_their_turn_share_one_write_and_are_all_durable(store):
+    blobs = [noise(1000, n) for n in range(20)]
+    async with leading(store, timing=Timing(heartbeat_s=3600)) as term:
+        await asyncio.gather(*(term.put_blobs([blob, blobs[-1]]) for blob in blobs))
+        assert await writes_so_far(store) == 1
+    async with leading(store) as term:
+        assert [await term.get_blob(digest(blob)) for blob in blobs] == blobs
 
 
 async def test_a_sweep_spares_what_is_kept_or_was_just_put(store):

@@ -12,7 +12,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 
 import structlog
 from zstandard import ZstdError
@@ -31,6 +31,16 @@ _LARGEST_DIFFERENCE_SHARE = 0.25
 log = structlog.get_logger()
 
 
+@dataclass(slots=True)
+class _Group:
+    """All the puts that wait for the same turn. They share its writes."""
+
+    contents: dict[str, bytes] = field(default_factory=dict)
+    compressed: dict[str, bytes] = field(default_factory=dict)
+    suspects: set[str] = field(default_factory=set)
+    stored: asyncio.Task[None] | None = None
+
+
 class Blobs:
     """Only the leader writes, so it can know which blobs exist without asking."""
 
@@ -47,6 +57,7 @@ class Blobs:
         }
         self._unlike: set[tuple[str, str]] = set()
         self._put_since_sweep: set[str] = set()
+        self._next_group: _Group | None = None
         self._turn = asyncio.Lock()
         self._collecting = asyncio.Lock()
 
@@ -56,7 +67,7 @@ class Blobs:
 
     async def put(self, blobs: Sequence[bytes]) -> list[str]:
         """One that is there already is read back, so that a put heals it and never confirms a damaged one."""
-        names = await asyncio.to_thread(lambda: [digest(blob) for blob in blobs])
+        names = await records.work_on(blobs, lambda: [digest(blob) for blob in blobs])
         contents = dict(zip(names, blobs, strict=True))
         suspects = await self._not_seen_intact(
             {name: contents[name] for name in self._whole.intersection(names)}
@@ -64,20 +75,28 @@ class Blobs:
         compressed = await _compress_all({name: contents[name] for name in contents.keys() - self._whole})
         for name in [name for name, packed in compressed.items() if len(packed) >= _SMALL_BYTES]:
             await self._put_out_of_turn(name, compressed[name])
-        async with self._turn:
-            self._fence.check()
-            await self._delete(await self._unreadable(suspects))  # Another put may have healed them by now.
-            missing = [name for name in contents if name not in self._whole]
-            compressed |= await _compress_all(
-                {name: contents[name] for name in missing if name not in compressed}
-            )
-            packed = {PREFIX + name: compressed[name] for name in missing}
-            for write in records.writes_for(packed):
-                await self._fence.write(write)
-            self._whole.update(names)
-            self._sizes.update((name, len(compressed[name])) for name in missing)
-            self._put_since_sweep.update(names)
+        if (group := self._next_group) is None:
+            group = self._next_group = _Group()
+        group.contents |= contents
+        group.compressed |= compressed
+        group.suspects.update(suspects)
+        group.stored = group.stored or asyncio.create_task(self._store(group))
+        await asyncio.shield(group.stored)
         return names
+
+    async def _store(self, group: _Group) -> None:
+        async with self._turn:
+            self._next_group = None
+            self._fence.check()
+            await self._delete(await self._unreadable(group.suspects))  # Another put may have healed them.
+            missing = [name for name in group.contents if name not in self._whole]
+            uncompressed = {name: group.contents[name] for name in missing if name not in group.compressed}
+            compressed = group.compressed | await _compress_all(uncompressed)
+            for write in records.writes_for({PREFIX + name: compressed[name] for name in missing}):
+                await self._fence.write(write)
+            self._whole.update(group.contents)
+            self._sizes.update((name, len(compressed[name])) for name in missing)
+            self._put_since_sweep.update(group.contents)
 
     async def _put_out_of_turn(self, name: str, packed: bytes) -> None:
         """A large blob takes many writes, and other tenants' puts go in between."""
@@ -232,10 +251,8 @@ def _intact_among(found: Mapping[str, bytes]) -> set[str]:
 
 
 async def _compress_all(contents: Mapping[str, bytes]) -> dict[str, bytes]:
-    if not contents:
-        return {}
-    return await asyncio.to_thread(
-        lambda: {name: records.compress_now(blob) for name, blob in contents.items()}
+    return await records.work_on(
+        contents.values(), lambda: {name: records.compress_now(blob) for name, blob in contents.items()}
     )
 
 

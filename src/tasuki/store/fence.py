@@ -97,9 +97,14 @@ class Fence:
         while self._attempts:
             self._attempts.pop().reschedule(0)
 
+    @property
+    def quiet_s(self) -> float:
+        """How long ago the last write landed."""
+        return time.monotonic() - self._written_at_s
+
     def is_out_of_touch(self, *, for_s: float) -> bool:
         """Say whether a write is waiting for the store, and none has landed for so long."""
-        return self._turn.locked() and time.monotonic() >= self._written_at_s + for_s
+        return self._turn.locked() and self.quiet_s >= for_s
 
     def check(self) -> None:
         if self.ended.is_set():

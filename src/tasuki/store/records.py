@@ -5,11 +5,14 @@ record exists only once it is whole, and what a failed writer left behind is nev
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import TypeVar
 
 import zstandard
 
 from tasuki.store.backends.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, KeyRange, Write
+
+T = TypeVar("T")
 
 _PIECE_BYTES = MAX_WRITE_BYTES // 4
 _COUNT_BYTES = 4
@@ -17,14 +20,17 @@ _WORTH_A_THREAD_BYTES = 256 << 10
 _DIFFERENCE_LEVEL = 7  # the default misses most of what two requests share
 
 
+async def work_on(data: Iterable[bytes], work: Callable[[], T]) -> T:
+    """Do work that takes time with the size of some data, in a thread only if that is worth the hand-over."""
+    return work() if sum(map(len, data)) < _WORTH_A_THREAD_BYTES else await asyncio.to_thread(work)
+
+
 def compress_now(data: bytes) -> bytes:
     return zstandard.ZstdCompressor(write_checksum=True).compress(data)
 
 
 async def compress(data: bytes) -> bytes:
-    if len(data) < _WORTH_A_THREAD_BYTES:
-        return compress_now(data)
-    return await asyncio.to_thread(compress_now, data)
+    return await work_on([data], lambda: compress_now(data))
 
 
 async def compress_pieces(pieces: Iterable[bytearray]) -> bytes:

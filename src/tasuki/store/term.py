@@ -47,7 +47,7 @@ class Term:
 
     async def begin(self, *, heartbeat_s: float) -> None:
         """Read what earlier terms left. The heartbeat starts first, since reading may take a while."""
-        self._start(self._repeat(heartbeat_s, lambda: self._fence.write(Write())))
+        self._start(self._beat(heartbeat_s))
         try:
             self._ledger = await Ledger.read(self._fence)
             self._blobs = await Blobs.read(self._fence)
@@ -147,6 +147,14 @@ class Term:
                 await asyncio.sleep(min(gather_s, _LONGEST_GATHER_S))
             self._next_confirmation, self._last_callers, self._callers = None, self._callers, 0
             await self._fence.confirm()
+
+    async def _beat(self, every_s: float) -> None:
+        """Any write shows that the leader lives, so an empty one is made only after a pause."""
+        while not self._fence.ended.is_set():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.lost(), every_s - self._fence.quiet_s)
+            if self._fence.quiet_s >= every_s:
+                await self._fence.write(Write())
 
     async def _compact(self) -> None:
         try:

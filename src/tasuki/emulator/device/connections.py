@@ -22,7 +22,9 @@ MOST_BYTES_FROM_A_STRANGER = 64 << 10
 class Connection(H2Protocol):
     """`settled` is set once the peer is trusted, or gone."""
 
-    def __init__(self, plain: H2Protocol, sock: socket.socket, by_peer: dict[object, "Connection"], *, trusted: bool) -> None:
+    def __init__(
+        self, plain: H2Protocol, sock: socket.socket, by_peer: dict[object, "Connection"], *, trusted: bool
+    ) -> None:
         super().__init__(plain.handler, plain.config, plain.h2_config)
         self.trusted = False
         self.settled = asyncio.Event()
