@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 
 import structlog
@@ -24,6 +25,7 @@ from tasuki.wire.process_probe import ProcessStates
 from tasuki.wire.watchdog import TICK_S, Watchdog
 
 _MOST_STRANGERS = 32
+_COLLECTION_THRESHOLDS = (5000, 5, 2)
 _OFFER_TIMEOUT_S = 1.5
 
 _LeaderChannel = Channel[FromLeader, FromController]
@@ -34,6 +36,8 @@ log = structlog.get_logger()
 def run_controller(name: str, fabric: Fabric, directory: Directory) -> None:
     """The whole life of a controller's process."""
     log.info("controller starting", fabric=fabric.name, address=str(directory.controllers[name]))
+    gc.freeze()  # Collections took a third of its time as it dialled its nodes for a new leader.
+    gc.set_threshold(*_COLLECTION_THRESHOLDS)
     uvloop.run(serve_controller(name, directory))
 
 

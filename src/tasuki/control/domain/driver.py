@@ -167,6 +167,8 @@ class Driver:
     async def _follow_configs(self, client: NodeClient) -> None:
         if self._recabling:  # Before any write, so that no node gets routes for a fabric that it has not.
             await client.ask(self._recabling)
+        if self._wanted is None:  # A new leader waits for every node's report, and for no inventory.
+            await self._config_changed.wait()
         holdings = Holdings(await client.inventory())
         while True:
             self._config_changed.clear()
