@@ -142,6 +142,7 @@ def with_a_pod_given_up() -> Scenario:
     cut_off(cluster, set(outages.nodes_on(cluster.situation, "z")))
     cluster.wait(10)
     cluster.change(outages.say_off, "z", "operator")
+    cluster.promises.given_up_racks = {"pod0-rack0"}
     skip(cluster, 55)
     cluster.wait(4)
     return cluster
@@ -255,3 +256,15 @@ def test_the_switches_of_a_machine_that_is_off_are_drained_with_one_rehearsal():
     say_that_it_is_off(cluster)
     cluster.until(lambda: cluster.situation.switches_in(AdminState.DRAINED) == sorted(SWITCHES))
     assert sum(map(is_the_rehearsal_of_a_drain, jobs)) == 1
+
+
+def test_drops_are_counted_in_time_although_each_edit_buffers_them_on_another_switch():
+    """Reports come at once here, so a second of the five is left for them."""
+    cluster = with_a_pod_given_up()
+    for segment in "yzvwqr":
+        assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None
+        for _ in range(30):
+            cluster.tick(lambda: [cluster.send_packets() for _ in range(4)])
+            due = [each for each in cluster.promises.packets if each.sent_s < cluster.now_s - 4]
+            pathless = sum((each.endpoint, each.to_port) == ("pod2-rack0", 2) for each in due)
+            assert packet_counts(cluster.leader.state)["a"]["no_path"] >= pathless

@@ -56,6 +56,8 @@ class Policy:
     first_sweep_for_silent_s: float = 2.25
     probes_answered_within_s: float = 0.5
     """The first of those are dropped that long after they were seen. Probes get this long after a sweep."""
+    sweep_after_a_move_s: float = 1.0
+    """Once a deployment's packets are being swept, those on a further node are dropped after this long."""
     backlog_unseen_s: float = 2.5
     """Packets that go from one buffer to another may be in no report this long, while their port waits."""
     give_up_a_holder_after_s: float = 60.0

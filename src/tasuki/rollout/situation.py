@@ -349,6 +349,8 @@ class Backlog:
     seen_s: float
     is_undecided: bool
     uncounted_since_s: float
+    was_swept: bool = False
+    """Whether a sweep has dropped any of its packets, on whichever node."""
 
 
 @dataclass(frozen=True, slots=True)

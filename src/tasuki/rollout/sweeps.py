@@ -53,12 +53,22 @@ def sweep(situation: Situation) -> None:
         standing = _next_sweep(situation, last, every_s, awaits_probes=(node, deployment) in unprobed)
         if last:
             standing = dataclasses.replace(standing, dropped_until_s=last.dropped_until_s)
+        elif (backlog := situation.memory.backlogs.get(deployment)) and backlog.was_swept:
+            standing = _without_grace(situation, standing, every_s)
         latest[node, deployment], orders[node][deployment] = standing, standing.order
     for node in sorted({node for node, _ in (*earlier, *latest)}):
         if orders[node] != state.node(node).sweeps:
             situation.update_node(node, sweeps=orders[node])
     situation.memory.sweeps = latest
     _note_backlogs(situation, doubtful)
+
+
+def _without_grace(situation: Situation, first: Sweep, every_s: float) -> Sweep:
+    """Packets gain no time when new routes make them wait for the same silent switches on another node."""
+    if every_s > situation.policy.sweep_for_silent_every_s:
+        return first
+    due_s = first.at_s + situation.policy.sweep_after_a_move_s
+    return dataclasses.replace(first, is_first=False, at_s=due_s - every_s)
 
 
 def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None:
@@ -82,8 +92,9 @@ def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None
             held_up_s = max(held_up_s, now_s - policy.sweep_for_silent_every_s)
         first_sent_s = earlier.uncounted_since_s if earlier else held_up_s - policy.noticing_silence_s
         dropped_s = min(each.dropped_until_s for place, each in sweeps.items() if place[1] == deployment)
+        was_swept = deployment in swept or bool(earlier and earlier.was_swept)
         backlogs[deployment] = Backlog(
-            held_up_s, now_s, deployment in undecided, max(first_sent_s, dropped_s)
+            held_up_s, now_s, deployment in undecided, max(first_sent_s, dropped_s), was_swept
         )
     situation.memory.backlogs = backlogs
 
