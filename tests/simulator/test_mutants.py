@@ -12,9 +12,10 @@ from tasuki.place import Occupancy
 from tasuki.rollout import (
     AdminState,
     Deployment,
-    admission,
+    fitting,
     harms,
     intent,
+    place_jobs,
     reconciler,
     rehearsal,
     router,
@@ -81,8 +82,10 @@ def swaps_entries_in_place(patch):
 
 
 def has_no_gate(patch):
-    patch.setattr(admission, "occupancy", lambda situation, besides: Occupancy())
-    patch.setattr(intent, "gate", lambda *args, **options: ())
+    for module in (fitting, place_jobs):
+        patch.setattr(module, "occupancy", lambda situation, besides: Occupancy())
+    for check in ("gate", "room_faults"):
+        patch.setattr(intent, check, lambda *args, **options: ())
 
 
 def keeps_half_of_a_refusal(patch):

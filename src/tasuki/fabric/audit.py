@@ -27,7 +27,10 @@ def stage_use(segments: Iterable[tuple[Layout, Needs]]) -> tuple[StageUse, ...]:
 
 
 def sum_stage_use(uses: Iterable[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
-    stages = zip_longest(*uses, fillvalue=StageUse())
+    parts = list(filter(None, uses))
+    if len(parts) == 1:
+        return tuple(parts[0])
+    stages = zip_longest(*parts, fillvalue=StageUse())
     return tuple(StageUse(*map(sum, zip(*stage, strict=True))) for stage in stages)
 
 

@@ -2,7 +2,7 @@
 
 from tasuki.place.bookings import Bookings, pinned_by
 from tasuki.place.detours import is_overloaded, spread
-from tasuki.place.gate import gate
+from tasuki.place.gate import gate, room_faults
 from tasuki.place.limits import (
     Attempt,
     first_limits,
@@ -77,6 +77,7 @@ __all__ = [
     "place",
     "refusal_of",
     "register_blocks",
+    "room_faults",
     "roomier_limits",
     "route",
     "single_failures",

@@ -68,6 +68,17 @@ def gate(
     )
 
 
+def room_faults(
+    fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, serving: Placed | None
+) -> tuple[Reason, ...]:
+    """Lists those of the gate's reasons that depend on `occupancy`."""
+    return (
+        *_stage_faults(fabric, chain, placement, occupancy, serving),
+        *_entry_faults(fabric, placement, occupancy, serving),
+        *_capacity_faults(fabric, (chain, placement), occupancy, serving),
+    )
+
+
 def _shape_faults(
     fabric: Fabric, chain: Chain, placement: Placement, serving: Placed | None
 ) -> Iterator[Reason]:
@@ -189,7 +200,7 @@ def _stage_faults(
         if not after_flip:
             continue
         before_flip = [held for held in after_flip if not held.copy.late]
-        for loaded in (before_flip, after_flip):
+        for loaded in (before_flip, after_flip) if len(before_flip) < len(after_flip) else (after_flip,):
             evicted = {name for held in loaded for name in held.copy.evicts} - new.keys()
             staying = [held.use() for name, held in old.items() if name not in evicted]
             # Another deployment that replaces copies in turn is counted twice, which is no fault of this one.
@@ -233,6 +244,13 @@ def routing_faults(
 ) -> Iterator[Reason]:
     """Checks that the routes carry all demand, within `max_hops`, the route entries and the links."""
     yield from _demand_faults(chain, placement)
+    yield from _entry_faults(fabric, placement, occupancy, serving)
+    yield from _capacity_faults(fabric, (chain, placement), occupancy, serving)
+
+
+def _entry_faults(
+    fabric: Fabric, placement: Placement, occupancy: Occupancy, serving: Placed | None
+) -> Iterator[Reason]:
     held = {**serving[1].route_entries, **serving[1].rack_entries} if serving else {}
     for node, count in (*placement.route_entries.items(), *placement.rack_entries.items()):
         free = most_route_entries(fabric, node) - occupancy.route_entries.get(node, 0)
@@ -241,7 +259,6 @@ def routing_faults(
                 f"Two generations of routes need {count} entries on {node}, which has {max(0, free)} free."
             )
             yield Reason("route_entries", message, count, free, subjects=(node,), remedy="Use fewer ports.")
-    yield from _capacity_faults(fabric, (chain, placement), occupancy, serving)
 
 
 def _demand_faults(chain: Chain, placement: Placement) -> Iterator[Reason]:

@@ -4,13 +4,13 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
-from tasuki.fabric import Reason, Refusal, Service
-from tasuki.place import Placed, Placement, gate
+from tasuki.fabric import Fabric, Reason, Refusal, Service
+from tasuki.place import Chain, Placed, Placement, gate, room_faults
 from tasuki.rollout.giving_up import with_the_word
 from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import MOVE, RESTART, RETIREMENT
-from tasuki.rollout.indexed import inverted
+from tasuki.rollout.indexed import cached_while_alive, inverted
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.occupancies import occupancy_on
 from tasuki.rollout.plans import plans_of, users_of_releases
@@ -219,7 +219,19 @@ def _faults(
     is_stored: bool = False,
 ) -> tuple[Reason, ...]:
     others = occupancy_on(situation, release.switches, besides=deployment.id)
-    return gate(situation.fabric, *release.placed, others, serving=placed(after), is_stored=is_stored)
+    passed_on = _fabrics_passed_on(*release.placed, after)
+    if any(each is situation.fabric for each in passed_on):
+        return room_faults(situation.fabric, *release.placed, others, placed(after))
+    faults = gate(situation.fabric, *release.placed, others, serving=placed(after), is_stored=is_stored)
+    if not (faults or is_stored):
+        passed_on.append(situation.fabric)
+    return faults
+
+
+@cached_while_alive
+def _fabrics_passed_on(_chain: Chain, _placement: Placement, _after: Release | None) -> list[Fabric]:
+    """A placement meets the gate twice. All that can have changed the second time is the room."""
+    return []
 
 
 def _forget_versions(state: State, deployment: Deployment) -> None:
