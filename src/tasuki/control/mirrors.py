@@ -7,7 +7,7 @@ record also stays the same object in the worker, whose caches therefore hold.
 
 import weakref
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import fields, replace
 from multiprocessing.reduction import ForkingPickler
 from typing import Any, NamedTuple, TypeVar, cast
 
@@ -17,6 +17,7 @@ from tasuki.place import Chain, Network, Occupancy, Placement, Routing
 from tasuki.rollout import (
     OUTLINED_TABLES,
     ExplicitRoutes,
+    Generation,
     Memory,
     Node,
     Observed,
@@ -82,6 +83,17 @@ ForkingPickler.register(Release, _pickle_fields)
 # Situations
 
 
+class _Fields(dict[str, object]):
+    """Those of a record that have changed. So a generation's routes are not sent again with each stage."""
+
+
+def _briefly(old: object, new: object) -> object:
+    if not (isinstance(old, Generation | Release) and isinstance(new, type(old))):
+        return new
+    values = ((each.name, getattr(new, each.name)) for each in fields(old))
+    return _Fields((name, value) for name, value in values if value is not getattr(old, name))
+
+
 class Changes(NamedTuple):
     """What turns one table into the next. `records` has None for one that is gone."""
 
@@ -95,20 +107,21 @@ class Changes(NamedTuple):
         for key, record in self.records.items():
             if record is None:
                 del table[key]
+            elif isinstance(record, _Fields):
+                table[key] = replace(table[key], **record)
             else:
                 table[key] = record
         return cast(Table, table)
 
 
-@dataclass(frozen=True, slots=True)
-class Update:
-    """What turns one situation into the next."""
+class Update(NamedTuple):
+    """What turns one situation into the next. Tables and a policy that are as before are left out."""
 
     changes: Mapping[str, Changes]
     down: Mapping[str, float]
     serial: int
     now_s: float
-    policy: Policy
+    policy: Policy | None
 
 
 class Sent:
@@ -116,6 +129,7 @@ class Sent:
 
     def __init__(self) -> None:
         self.serial: int | None = None
+        self._policy: Policy | None = None
         self._tables: dict[str, Mapping[Any, object]] = {}
 
     def update_to(self, outline: Situation) -> Update:
@@ -123,20 +137,26 @@ class Sent:
         tables = {name: getattr(outline.state, name) for name in OUTLINED_TABLES}
         tables[_REPORTS] = outline.observed.reports
         changes = {name: self._changes_to(name, table) for name, table in tables.items()}
-        self.serial = outline.state.serial
-        return Update(changes, outline.observed.down, self.serial, outline.now_s, outline.policy)
+        changes = {name: each for name, each in changes.items() if each.is_from_scratch or each.records}
+        policy = None if outline.policy is self._policy else outline.policy
+        self.serial, self._policy = outline.state.serial, outline.policy
+        return Update(changes, outline.observed.down, self.serial, outline.now_s, policy)
 
     def update_charges_to(self, charges: Mapping[str, Occupancy]) -> Changes:
         """The same for a router, which needs only these."""
         return self._changes_to(_CHARGES, charges)
 
     def _changes_to(self, name: str, table: Mapping[Any, object]) -> Changes:
-        old, self._tables[name] = self._tables.get(name), table.copy() if isinstance(table, dict) else table
-        return Changes(old is None, differences(old or {}, table))
+        old = self._tables.get(name)
+        self._tables[name] = table.snapshot if isinstance(table, IndexedTable) else dict(table)
+        if old is None:
+            return Changes(is_from_scratch=True, records=dict(table))
+        records = {key: _briefly(old.get(key), new) for key, new in differences(old, table).items()}
+        return Changes(is_from_scratch=False, records=records)
 
     def forget(self) -> None:
         """After a job has failed, nobody knows how far its update came."""
-        self._tables, self.serial = {}, None
+        self._tables, self.serial, self._policy = {}, None, None
 
 
 class Mirror:
@@ -148,20 +168,24 @@ class Mirror:
         self._reports = IndexedTable[str, Any]()
         self._charges = IndexedTable[str, Occupancy]()
         self._memory = Memory()
+        self._policy = Policy()
 
     def charges_after(self, changes: Changes) -> Mapping[str, Occupancy]:
         self._charges = changes.applied_to(self._charges)
         return self._charges
 
     def after(self, update: Update) -> Situation:
-        tables = {
-            name: update.changes[name].applied_to(getattr(self._state, name)) for name in OUTLINED_TABLES
+        tables: dict[str, Any] = {
+            _REPORTS: self._reports,
+            **{name: getattr(self._state, name) for name in OUTLINED_TABLES},
         }
-        state, reports = State(update.serial, **tables), update.changes[_REPORTS].applied_to(self._reports)
+        tables.update({name: changes.applied_to(tables[name]) for name, changes in update.changes.items()})
+        reports, self._policy = tables.pop(_REPORTS), update.policy or self._policy
+        state = State(update.serial, **tables)
         if list(state.generations) != sorted(state.generations):
             # One can return, if the last situation was a trial. They must be in the order of their age.
             state.generations = type(state.generations)(sorted(state.generations.items()))
         self._state, self._reports = state, reports
         self._memory.faults.clear()
         observed = Observed(reports=reports, outlines=reports, down=update.down)
-        return Situation(self._network, state, observed, update.now_s, update.policy, self._memory)
+        return Situation(self._network, state, observed, update.now_s, self._policy, self._memory)
