@@ -11,8 +11,9 @@ from tasuki.place.hosts import Site, idle_share_is_low
 from tasuki.place.hosts.room import KEPT_IDLE_SHARE
 from tasuki.place.scraps import fills_a_switch, plan_carving
 from tasuki.rollout import intent
-from tasuki.rollout.jobs import Outcome, Procedure, until
+from tasuki.rollout.jobs import Outcome, Procedure
 from tasuki.rollout.occupancies import occupancy
+from tasuki.rollout.queue import Queue, Rank
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Release
@@ -122,18 +123,14 @@ class Arrivals:
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
         self._copies: list[int] = []
-        self._placing = 0
+        self._queue = Queue(
+            now, lambda _: now().policy.arrivals_when_crowded if self.would_fill_the_fabric() else math.inf
+        )
 
     def in_turn(self, chain: Chain, placing: Procedure[Outcome]) -> Procedure[Outcome]:
         self._copies.append(copies := len(chain.segments) * chain.service.copies)
         try:
-            most = self._now().policy.arrivals_when_crowded
-            yield from until(lambda: self._placing < most or not self.would_fill_the_fabric())
-            self._placing += 1
-            try:
-                return (yield from placing)
-            finally:
-                self._placing -= 1
+            return (yield from self._queue.in_turn(Rank.FIRST_VERSION, placing))
         finally:
             self._copies.remove(copies)
 

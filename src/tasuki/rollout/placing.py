@@ -21,6 +21,7 @@ from tasuki.rollout.jobs import (
 )
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.place_jobs import Move, find_placement
+from tasuki.rollout.queue import Queue, Rank
 from tasuki.rollout.retries import Races, Search, SearchLog
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import (
@@ -60,7 +61,8 @@ class Placer:
         self._now = now
         self._tenants_placing: set[str] = set()
         self._races = Races(now)
-        self._placing = 0
+        # A drain moves most deployments at once, and an edit must not wait for one of those to end.
+        self._placers = Queue(now, lambda rank: max(1, now().policy.placers - (rank is Rank.MOVE)))
         self.right_of_way = rest.RightOfWay(now)
         self.arrivals = crowding.Arrivals(now)
         self.candidates = Candidates(now)
@@ -198,26 +200,27 @@ class Placer:
     def _place_once(
         self, placing: _Placing, search: Search, *, sees_rivals: bool
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
-        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
-        placers = max(1, self._now().policy.placers - (1 if placing.move else 0))
-        yield from until(lambda: self._placing < placers or self._races.favoured is search)
+        is_new = placing.deployment not in self._now().state.deployments
+        rank = Rank.MOVE if placing.move else Rank.FIRST_VERSION if is_new else Rank.EDIT
+        work = self._place_now(placing, search, sees_rivals=sees_rivals)
+        return (yield from self._placers.in_turn(rank, work, at_once=self._races.favoured is search))
+
+    def _place_now(
+        self, placing: _Placing, search: Search, *, sees_rivals: bool
+    ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:
             outlook, rivals = self._supposed(placing), []
         arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
-        self._placing += 1
-        try:
-            placement = yield from in_worker(
-                outlook,
-                partial(
-                    find_placement,
-                    *arguments,
-                    placing.tenant,
-                    is_filling_up=self.arrivals.would_fill_the_fabric(),
-                ),
-            )
-        finally:
-            self._placing -= 1
+        placement = yield from in_worker(
+            outlook,
+            partial(
+                find_placement,
+                *arguments,
+                placing.tenant,
+                is_filling_up=self.arrivals.would_fill_the_fabric(),
+            ),
+        )
         return placement, rivals
 
 

@@ -153,6 +153,8 @@ class Policy:
 
     # Fairness
 
+    head_start_s: float = 2.0
+    """An edit is placed before the moves that came less than this long before it: see `queue.py`."""
     edits_before_busy: int = 3
     busy_within_s: float = 10.0
     """A tenant with more edits than that within this time lets others' be loaded first, for as long."""
