@@ -140,7 +140,7 @@ class Cluster:
 
     def _hear(self, name: str, report: NodeReport | None) -> None:
         with self._as_leader():
-            self._is_woken |= self._observer.hear(name, report, self.now_s)
+            self._is_woken |= self._observer.hear(name, report, self.now_s, self.state)
 
     def _turn(self) -> None:
         events, self._inbox, self._is_woken = self._inbox, [], False

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.place import TOLERANCE_MBPS, Occupancy
 from tasuki.rollout import indexed
-from tasuki.rollout.indexed import IndexedTable, differences, inverted, mapped
+from tasuki.rollout.indexed import IndexedTable, differences, inverted, keys_where, mapped
 from tasuki.rollout.sums import others_of
 
 
@@ -55,3 +55,10 @@ def test_running_sums_do_not_drift_and_never_change():
         earlier.append((table.copy(), load, dict(load)))
     for table, load, totals in earlier[::50]:
         assert dict(others_of(table, "k1").load) == totals == {link: load.get(link) for link in totals}
+
+
+def test_keys_are_picked_from_any_versions_of_several_tables():
+    rng = random.Random(3)
+    unequal = keys_where(lambda first, second: first != second)
+    for table, other in versions(rng, lambda: [rng.randrange(2)], 1000):
+        assert unequal(table, other) == {key for key in {*table, *other} if table.get(key) != other.get(key)}

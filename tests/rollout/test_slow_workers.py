@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from dataclasses import replace
 
+import pytest
+
 from tasuki.fabric import Refusal
 from tasuki.rollout import (
     DEFAULT_POLICY,
@@ -13,6 +15,7 @@ from tasuki.rollout import (
     candidates,
     focus,
     place_jobs,
+    planner,
     reconciler,
 )
 from tasuki.rollout.route_orders import RouteOrders
@@ -209,3 +212,45 @@ def test_a_favoured_placement_does_not_wait_behind_those_that_will_stand_back_fo
     before_the_last = placed[: placed.index("r")]
     # The first to lose takes the placer that it has just left. The second has had to wait for its turn.
     assert len(before_the_last) - len(set(before_the_last)) >= 2, "".join(placed)
+
+
+def test_a_rollout_that_waits_for_its_routes_is_left_out_of_the_steps_of_another(monkeypatch):
+    cluster = Scenario(small_clos(pods=3), replace(DEFAULT_POLICY, tick_s=2.0))
+    cluster.deploy("a", "x", racks=(0, 1))
+    cluster.deploy("b", "x", racks=(-1, -2))
+    cluster.wait(6)
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch) and job.jobs[0].deployment == "a")
+    cluster.submit("a", "x", racks=(0, 1), entries="new")
+    cluster.until(lambda: slow.held)
+    focuses, step = [], planner.step
+    monkeypatch.setattr(planner, "step", lambda situation: focuses.append(situation.focus) or step(situation))
+    cluster.until(lambda: None in focuses)
+    focuses.clear()
+    cluster.submit("b", "y", racks=(-1, -2))
+    cluster.until(lambda: cluster.deployment("b").live_version == 2)
+    assert None not in focuses, "It has had to wait for a tick."
+    assert set().union(*focuses) == {"b"}
+
+
+@pytest.mark.parametrize(("later_by_s", "order"), [(0.5, "bacd"), (5, "bcda")])
+def test_an_edit_is_placed_before_first_versions_unless_those_have_long_waited(later_by_s, order):
+    cluster = Scenario(small_clos(pods=3), replace(DEFAULT_POLICY, placers=1))
+    cluster.deploy("a", "x", blocks=1)
+    placed = []
+
+    def is_the_first_placement(job: object) -> bool:
+        if isinstance(job, SituationJob) and job.work.func is place_jobs.find_placement:
+            placed.append(job.work.args[1].name)
+            return len(placed) == 1
+        return False
+
+    slow = SlowJobs(cluster, is_the_first_placement)
+    tickets = []
+    for name in "bcda":
+        cluster.wait(later_by_s if name == "a" else 0.5)
+        tickets.append(cluster.send_version(name, cluster.build(name, "y", blocks=1)))
+    cluster.wait(0.5)
+    slow.finish()
+    slow.is_slow = is_the_first_placement
+    assert all(isinstance(cluster.answer(ticket), Receipt) for ticket in tickets)
+    assert "".join(dict.fromkeys(placed)) == order

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from functools import partial
 
 from tasuki.fabric import Reason
+from tasuki.forwarding import LoadedSegment, NodeReport
 from tasuki.rollout import fairness, rehearsal, rest
 from tasuki.rollout.budget import generations_to_reprogram
 from tasuki.rollout.detours import deployments_crossing, try_claiming
@@ -15,19 +16,18 @@ from tasuki.rollout.flips import lent_releases
 from tasuki.rollout.garbage import stale_to_collect
 from tasuki.rollout.giving_up import said_off
 from tasuki.rollout.hardware import restarts
-from tasuki.rollout.indexed import inverted
+from tasuki.rollout.indexed import inverted, keys_where
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.necessities import needs_by_switch
 from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
 from tasuki.rollout.recalls import end_recalls, recall_before_first_routes, recall_for_edits
 from tasuki.rollout.room import (
-    Wanted,
-    wanted_by,
     wanted_segments,
 )
 from tasuki.rollout.router import Router, route_job
 from tasuki.rollout.situation import Situation, in_words
+from tasuki.rollout.state import Node
 from tasuki.rollout.switches import (
     are_flows_waiting,
     has_waited,
@@ -37,24 +37,13 @@ from tasuki.rollout.switches import (
 )
 
 
-def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
-    """List the switches that lack a segment, at least of the deployments in focus.
-
-    Few steps change that, so the last answer for all of them is kept.
-    """
-    if situation.focus is not None:
-        state = situation.state
-        suspects = [*state.nodes.blocked, *_awaiting_rest(situation)]
-        for deployment in situation.in_focus():
-            copies = wanted_by(state.release(deployment.serving), state.next_release(deployment))
-            suspects += [switch for switch, _ in copies]
-        return [switch for switch in dict.fromkeys(suspects) if lacks_a_segment(situation, switch, wanted)]
-    known = situation.known_of_switches()
-    asked, lacking = known.get(_all_that_lack, (None, list[str]()))
-    if asked is not wanted:
-        lacking = sorted(switch for switch in wanted if lacks_a_segment(situation, switch, wanted))
-        known[_all_that_lack] = wanted, lacking
-    return list(lacking)
+@keys_where
+def _unloaded(
+    wanted: Mapping[str, LoadedSegment] | None, node: Node | None, report: NodeReport | None
+) -> bool:
+    """Say whether a switch lacks one of the segments that are wanted on it, as far as is known."""
+    is_as_ordered = node and report and report.pipeline == node.pipeline.number
+    return bool(wanted and not (node and is_as_ordered and node.segments.issuperset(wanted)))
 
 
 class Claims(enum.Enum):
@@ -75,7 +64,9 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     recall_for_edits(situation)
     recall_before_first_routes(situation)
     maintained = state.under_maintenance()
-    lacking = [switch for switch in _all_that_lack(situation, wanted) if switch not in maintained]
+    lacking = sorted(
+        filter(situation.up, _unloaded(wanted, state.nodes, situation.observed.outlines) - maintained)
+    )
     for switch in state.nodes.blocked:
         if switch not in maintained and switch not in lacking and switch not in restarts.due(situation):
             situation.update_node(switch, blocked=())

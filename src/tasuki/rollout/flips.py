@@ -81,11 +81,10 @@ def would_abandon_packets(situation: Situation, deployment: Deployment, coming: 
     Packets may need resuming after a failure, and during any hand-over of a register, which may yet break.
     """
     serving = situation.state.release(deployment.serving)
-    differs = serving is not None and coming is not None and serving.build != coming.build
-    return differs and (
-        buffering.may_be_buffering(situation, deployment.id)
-        or buffering.may_await_cells(situation, deployment.id)
-    )
+    if serving is None or coming is None or serving is coming:
+        return False
+    may_wait = buffering.may_be_buffering(situation, deployment.id)
+    return (may_wait or buffering.may_await_cells(situation, deployment.id)) and serving.build != coming.build
 
 
 def awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release) -> bool:

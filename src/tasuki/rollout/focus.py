@@ -1,14 +1,18 @@
 """Which deployments a step of the planner looks at.
 
 An edit takes a dozen steps, and on a large fabric nearly all deployments have nothing to do with it. So most
-steps look only at those that are `changing`. Once a tick, a step also looks at those on detours, and at the
-next few of all others in turn. After any mishap it looks at all. A reason to act that `changing` does not
-know of therefore costs only time.
+steps look only at those that are `changing`, and have been *woken*: their own records, their generations'
+progress or their switches have changed since the last step. Once a tick, a step looks at all that are
+changing or on detours, and at the next few of all others in turn. After any mishap it looks at all. A reason
+to act that this file does not know of therefore costs only time.
 """
 
 import math
+from collections.abc import Mapping
 
-from tasuki.rollout.plans import unsettled
+from tasuki.rollout.indexed import differences
+from tasuki.rollout.plans import Plan, plans_of, unsettled
+from tasuki.rollout.room import wanting
 from tasuki.rollout.situation import Situation
 
 
@@ -23,6 +27,24 @@ def changing(situation: Situation) -> frozenset[str]:
     )
 
 
+def _woken(before: Situation, plans_before: Mapping[str, Plan], now: Situation) -> set[str]:
+    """Return the deployments for which something has changed that they could be waiting for."""
+    state, memory = now.state, now.memory
+    woken = memory.put_off.union(memory.drain_plan.to_detour, memory.orders) - memory.orders.under_way()
+    woken.update(differences(plans_before, plans_of(state)))
+    stirred = differences(before.observed.stirred, now.observed.stirred)
+    for subject in (
+        *stirred,
+        *differences(before.state.nodes, state.nodes),
+        *before.observed.lagging - now.observed.lagging,
+    ):
+        if isinstance(subject, str):
+            woken.update(wanting(state, subject), (each.deployment for each in state.generations.on(subject)))
+        elif generation := state.generations.get(subject):
+            woken.add(generation.deployment)
+    return woken
+
+
 class Focus:
     """One leader's."""
 
@@ -30,6 +52,7 @@ class Focus:
         self.ticked_s = self._mishap_s = -math.inf
         self._seen_mishaps: int | None = None
         self._waiting: list[str] = []
+        self._last: tuple[Situation, Mapping[str, Plan]] | None = None
 
     def widen(self) -> None:
         """Have the next step look at all."""
@@ -38,10 +61,16 @@ class Focus:
     def of_step(self, situation: Situation) -> frozenset[str] | None:
         """Return the deployments for a step that begins now, or None for all."""
         policy, now_s = situation.policy, situation.now_s
-        if situation.observed.mishaps != self._seen_mishaps:
+        last, self._last = self._last, (situation, plans_of(situation.state))
+        if last is None or situation.observed.mishaps != self._seen_mishaps:
             self._seen_mishaps, self._mishap_s = situation.observed.mishaps, now_s
         elif self.ticked_s <= now_s < self.ticked_s + policy.tick_s:
-            return changing(situation)
+            await_each_other = (
+                situation.memory.awaiting_rest or situation.memory.routes or situation.state.resting
+            )
+            if await_each_other or situation.observed.troubled or situation.state.stop:
+                return changing(situation)
+            return changing(situation) & _woken(*last, situation)
         self.ticked_s = now_s
         deployments, count = situation.state.deployments, policy.settled_in_a_tick
         if now_s < self._mishap_s + policy.calm_after_failure_s or len(deployments) <= count:

@@ -6,7 +6,7 @@ since the version that they were last given. That decides the order of their key
 """
 
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple, Self, TypeVar, TypeVarTuple
 
@@ -166,7 +166,7 @@ def derived_by(
             derived = derived.copy()
             for key, record in differences(old, table).items():
                 update(derived, key, old.get(key), record)
-            last = table.copy(), derived
+            last = table.snapshot, derived
         return derived
 
     return derive
@@ -201,3 +201,20 @@ def inverted(
                 index[subject] = {**index.get(subject, {}), key: value}
 
     return derived_by(update)
+
+
+def keys_where(holds: Callable[..., bool]) -> Callable[..., frozenset[Any]]:
+    """Derive from several tables the keys whose records meet a condition. A missing record is None."""
+    last: tuple[Sequence[Mapping[Any, Any]], frozenset[Any]] = (), frozenset()
+
+    def derive(*tables: IndexedTable[Any, Any]) -> frozenset[Any]:
+        nonlocal last
+        olds, found = last
+        if changed := set[Any]().union(*map(differences, olds or [{}] * len(tables), tables)):
+            found = (found - changed).union(
+                key for key in changed if holds(*(table.get(key) for table in tables))
+            )
+            last = [table.snapshot for table in tables], found
+        return found
+
+    return derive

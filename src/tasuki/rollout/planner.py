@@ -208,7 +208,9 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dic
     """Order routes for those that need them. Somebody waits for a flip, and nobody for better routes."""
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
-    for name, need in sorted(_needs(situation), key=lambda each: not _is_awaited(state, each[0])):
+    needs = dict(_needs(situation))
+    situation.memory.put_off = set(needs)
+    for name, need in sorted(needs.items(), key=lambda each: not _is_awaited(state, each[0])):
         is_pressing = need is Need.DRAIN or _is_awaited(state, name)
         most = policy.renewals_in_a_step if is_pressing else policy.unawaited_renewals_in_a_step
         if only_flips and (need is Need.REPAIR or not _is_awaited(state, name)):

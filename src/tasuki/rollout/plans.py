@@ -69,8 +69,8 @@ def plans_of(state: State) -> IndexedTable[str, Plan]:
     for name in changed:
         deployment = state.deployments.get(name)
         plans.put(name, _plan_of(state, deployment) if deployment else None)
-    deployments, releases = state.deployments.copy(), state.releases.copy()
-    _last = State(deployments=deployments, releases=releases, generations=state.generations.copy()), plans
+    deployments, releases = state.deployments.snapshot, state.releases.snapshot
+    _last = State(deployments=deployments, releases=releases, generations=state.generations.snapshot), plans
     return plans
 
 

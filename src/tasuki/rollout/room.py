@@ -25,7 +25,7 @@ Wanted = Mapping[str, Mapping[str, LoadedSegment]]
 # Segments
 
 
-def wanted_segments(state: State) -> Wanted:
+def wanted_segments(state: State) -> IndexedTable[str, Mapping[str, LoadedSegment]]:
     """Say what each switch would be loaded with now. A retired segment stays until that happens anyway."""
     return _joined(_wanted_by_switch(plans_of(state)))
 

@@ -59,6 +59,8 @@ class Observed:
     """Rises with every change but one of counts."""
     pressing_news: int = 0
     """Rises with those changes that are worth a step of the planner at once."""
+    stirred: IndexedTable[str | int, int] = field(default_factory=IndexedTable)
+    """By node and by generation, the number of the last `news` of it that was pressing."""
     is_outranked: bool = False
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
     lagging: frozenset[int] = frozenset()
@@ -140,6 +142,7 @@ class Observer:
         self._latest_revision = 0
         self._pipelines = Stamp()
         self._news = self._minor_news = 0
+        self._stirred = IndexedTable[str | int, int]()
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
         self._failing: frozenset[str] = frozenset()
@@ -157,6 +160,7 @@ class Observer:
                 is_complete=not self._unheard,
                 news=self._news,
                 pressing_news=self._news - self._minor_news,
+                stirred=self._stirred.snapshot,
                 pipelines=self._pipelines,
                 outlines=self._outlines.snapshot,
                 sram_blocks=self._sram_blocks.snapshot,
@@ -214,6 +218,10 @@ class Observer:
         elif state and goes_well and not is_news and self._can_wait(state, node, moved_on, live_before):
             self._minor_news += 1
             return False
+        if is_news:
+            self._stirred[node] = self._news
+        for number in moved_on:
+            self._stirred.put(number, self._news if number in self._faultless else None)
         return True
 
     def _can_wait(self, state: State, node: str, moved_on: list[int], before: Mapping[int, Progress]) -> bool:
@@ -237,6 +245,8 @@ class Observer:
             is_faultless = each is not None and not (each.cut or each.took_over or each.lacking)
             if is_faultless != (node in self._faultless.get(number, _NOBODY)):
                 self._faultless.put(number, self._faultless.get(number, _NOBODY) ^ {node} or None)
+            if number not in self._faultless:
+                self._stirred.put(number, None)
         if report and (node in self._ailing or any(map(_is_ailing, filter(None, changed.values())))):
             self._ailing.discard(node)
             if any(map(_is_ailing, report.generations.values())):
@@ -416,6 +426,8 @@ class Memory:
     """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)
     """By tenant, the first versions that are being admitted."""
+    put_off: set[str] = field(default_factory=set)
+    """The deployments that the last step found in need of routes. The next looks at them again."""
     too_early: dict[str, int] = field(default_factory=dict)
     """By deployment, the last release for which no harmless early routes were found."""
     collecting: Budget = field(default_factory=Budget)
@@ -464,7 +476,7 @@ class Situation:
 
     def in_focus(self) -> list[Deployment]:
         deployments = self.state.deployments
-        names = deployments if self.focus is None else filter(self.focus.__contains__, deployments)
+        names = deployments if self.focus is None else sorted(self.focus & deployments.keys())
         return [deployments[name] for name in names]
 
     def outline(self) -> "Situation":
@@ -496,8 +508,12 @@ class Situation:
 
     def reprogramming(self) -> frozenset[str]:
         """Return the switches that are out of service only for the moment."""
-        away = set(self.switches_in(AdminState.DRAINING, AdminState.REPROGRAMMING))
-        return frozenset(filter(self.up, away - self.state.under_maintenance()))
+        known = self.known_of_switches()
+        if Situation.reprogramming not in known:
+            away = self.switches_in(AdminState.DRAINING, AdminState.REPROGRAMMING)
+            known[Situation.reprogramming] = frozenset(filter(self.up, away))
+        in_reach: frozenset[str] = known[Situation.reprogramming]
+        return in_reach - self.state.under_maintenance() if self.state.maintenance else in_reach
 
     def recallable(self) -> frozenset[str]:
         """Return the draining switches that stay after all, if a failure makes flows need them."""

@@ -15,6 +15,7 @@ from tasuki.place import Placement, first_limits, lacks_room
 from tasuki.rollout import crowding, intent, spreading, trading
 from tasuki.rollout.admission import Admission
 from tasuki.rollout.budget import Budget, generations_to_reprogram
+from tasuki.rollout.indexed import mapped
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.place_jobs import Move, find_placement, place_move
 from tasuki.rollout.searches import Searches, gain
@@ -317,7 +318,7 @@ class Upkeep:
 
     def _next_outdated(self, situation: Situation) -> tuple[Deployment, Release] | None:
         state = situation.state
-        if len(self._improving) >= self._most_searches:
+        if len(self._improving) >= self._most_searches or not _outdated(state.releases):
             return None
         for deployment in state.deployments.values():
             target = state.release(deployment.target)
@@ -490,6 +491,11 @@ def subject_of(state: State, deployment: Deployment, release: Release) -> Subjec
 
 def _targets(situation: Situation) -> frozenset[int | None]:
     return frozenset(each.target for each in situation.state.deployments.values())
+
+
+@mapped
+def _outdated(release: Release) -> bool | None:
+    return release.build.is_outdated or None
 
 
 def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedure[None]:
