@@ -8,6 +8,7 @@ python -m benchmarks.packets.line_rate WORKLOAD --kill switch leader --store etc
 """
 
 import argparse
+import contextlib
 import json
 import math
 import os
@@ -51,8 +52,10 @@ class Meter:
     def _read(self) -> tuple[float, Counter[str]]:
         ticks: Counter[str] = Counter()
         for pid, role in self._roles.items():
-            if (stat := Path(f"/proc/{pid}/stat")).exists():
-                ticks[role] += sum(map(int, stat.read_text().rpartition(")")[2].split()[11:13]))
+            with contextlib.suppress(OSError):  # It has been killed.
+                ticks[role] += cpu_ticks(pid)
+                if role in ("switch", "endpoint"):
+                    ticks["(nodes' Python)"] += cpu_ticks(f"{pid}/task/{pid}")
         user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
         ticks["(machine)"] = user + nice + system + irq + softirq
         return time.monotonic() * os.sysconf("SC_CLK_TCK"), ticks
@@ -66,7 +69,7 @@ def busy_switches(cluster: RunningCluster, watch_s: float) -> list[int]:
     return sorted(pids, key=lambda pid: before[pid] - cpu_ticks(pid))
 
 
-def cpu_ticks(pid: int) -> int:
+def cpu_ticks(pid: int | str) -> int:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
@@ -78,7 +81,9 @@ def adapted(options: argparse.Namespace, copy: Path) -> Path:
     for path in [*copy.glob("deployments/*.json"), *copy.glob("edits/*.json")] if options.tenant else ():
         if json.loads(path.read_bytes())["name"] != options.tenant:
             path.unlink()
-    for unused in sorted(copy.glob("edits/*.json"))[0 if options.ramp else options.edits :]:
+    for unused in sorted(copy.glob("edits/*.json"))[
+        0 if options.ramp and not options.pps else options.edits :
+    ]:
         unused.unlink()
     if options.declared:
         declare_demand(copy, options.declared)
@@ -228,13 +233,16 @@ def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise
     print(
         f"{len(exercise.firsts)} live after {time.monotonic() - started:.0f} s, refused {refused}", flush=True
     )
-    rates, load = options.ramp or [options.pps or exercise.demand_pps], describe_load(exercise)
+    held_pps = options.pps or (None if options.ramp else exercise.demand_pps)
+    rates, load = [*options.ramp, *filter(None, [held_pps])], describe_load(exercise)
     with exercise.traffic(rates[0], processes=options.processes or processes_for(max(rates))) as traffic:
         meter, whole_run, lines = Meter(cluster, traffic), Meter(cluster, traffic), []
         for pps in options.ramp:
             traffic.set_scale(pps / exercise.demand_pps)
             watch(exercise, traffic, meter, RAMP_STEP_S, load)
-        if not options.ramp:
+        if held_pps:
+            traffic.set_scale(held_pps / exercise.demand_pps)
+            whole_run.cores()
             lines = hold(options, cluster, exercise, traffic, meter, load)
         lines.append(f"cores: {whole_run.line()}")
         account = exercise.finish(traffic)
@@ -254,7 +262,11 @@ def main() -> None:
     parser.add_argument("--edits", type=int, default=100, help="how many, evenly spread")
     parser.add_argument("--drain", help="a case in the workload's maintenance folder")
     parser.add_argument(
-        "--ramp", type=float, nargs="+", default=[], help="only hold each of these rates in turn"
+        "--ramp",
+        type=float,
+        nargs="+",
+        default=[],
+        help="hold each of these rates in turn, and then --pps if given",
     )
     parser.add_argument("--flows", type=int, default=0, help="in all, skewed; default: the workload's")
     parser.add_argument("--fill", type=int, default=0, help="rows in each table; default: the workload's")
