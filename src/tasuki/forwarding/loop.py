@@ -14,7 +14,7 @@ from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     ETHERNET_HEADER_BYTES,
     EXCESS,
-    GATE_OUTLET,
+    GATE_OUTLETS,
     GROWN_OUTLET,
     LARGEST_PACKET_BYTES,
     LONGEST_TURN_S,
@@ -142,7 +142,7 @@ class PacketLoop:
         self._stray_room_bytes = 0
         self.outlets: dict[int, tuple[bytearray, bytearray]] = {}
         self.queue_between: Callable[[int, int], Queue] | None = None
-        self.ran = False  # Set when a segment runs.
+        self.ran = False  # Set when a segment with registers runs.
         self._counts: Counter[tuple[int, int]] = Counter()
         self._sent_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
         self._received_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
@@ -207,11 +207,6 @@ class PacketLoop:
                     self._leave(
                         rule.tag, group, rule.exits.get(group), _Packet(frame, excess & EXCESS, 0, mark)
                     )
-
-    def next_hop(self, link: int, tag: int) -> Exit | None:
-        """Returns where a tag from this link is passed on to, if its entry does nothing else."""
-        rule = self._rules.get(tag)
-        return rule.exits.get(0) if rule and link in rule.sources and not rule.runner else None
 
     def fail_over(self, dead_links: Collection[int]) -> None:
         """Moves what waits for links that have died to the backups. A packet that has none stays."""
@@ -327,7 +322,7 @@ class PacketLoop:
     def _show_queues(self, rule: Rule, link: int) -> None:
         if self.queue_between and rule.runner and rule.runner.reads_queues:
             for port, exit_ in rule.exits.items():
-                onward = exit_.backup if exit_ and exit_.outlet == GATE_OUTLET else exit_
+                onward = exit_.backup if exit_ and exit_.outlet >= GATE_OUTLETS else exit_
                 rule.runner.set_queue(port, self.queue_between(link, onward.outlet) if onward else Queue())
 
     def _pass(self, tag: int, rule: Rule, link: int, packet: _Packet) -> None:
@@ -362,7 +357,8 @@ class PacketLoop:
 
     def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
         """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""
-        self.ran, started_s, excess = True, self._cpu_clock(), packet.excess
+        self.ran |= rule.holder != NO_TAG
+        started_s, excess = self._cpu_clock(), packet.excess
         self._sample(tag, SAMPLE_ARRIVAL, packet.frame)
         self._renumberings[tag].take(packet.mark)
         port, frame, carried_bytes = runner.process(rule.in_port, packet.frame)

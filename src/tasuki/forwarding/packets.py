@@ -60,8 +60,10 @@ RELEASED = 0
 # For the frames that a segment has made too large for their link, and for those so large that this may yet
 # happen. The first takes no more once it has so many bytes, and the second may wait until it has.
 GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
-# For packets that are to wait until a standby has their writes. Such an exit's backup is where they go then.
-GATE_OUTLET = SAMPLES_OUTLET + 5
+# For packets whose group the loop cannot send along.
+NO_ROUTE_OUTLET = SAMPLES_OUTLET + 5
+# Packets wait at `GATE_OUTLETS + holder` until a standby has their writes. They then take that exit's backup.
+GATE_OUTLETS = 2 * SAMPLES_OUTLET
 TRACE_BODY = struct.Struct("<QQQ")
 """What a segment puts in those outlets: the size of a frame that grew, or else the fingerprint that it left
 with; then the fingerprint that it came with, and the port that it came by."""
@@ -187,6 +189,7 @@ class Rule:
     A group whose exit is None has no path. All the rules of one runner share its `allowance`, without
     which every further copy is excess. One that `may_defer` runs only for so long in a turn.
     A frame that its runner gives out with more than `large_bytes` leaves a trace in `MAY_GROW_OUTLET`.
+    A runner with registers has a `holder`, whose number is the tag of one of its entries.
     """
 
     sources: frozenset[int]
@@ -198,6 +201,7 @@ class Rule:
     sheds_excess: bool = False
     large_bytes: int = LARGEST_PACKET_BYTES
     ordering: Ordering = field(default_factory=Ordering)
+    holder: int = NO_TAG
 
 
 @dataclass(frozen=True, slots=True)

@@ -51,7 +51,7 @@ class Bench:
     """Packets from link `IN`, and from a host, go to link `OUT`, whose credit is never refilled."""
 
     def __init__(self, new_datapath, *, fence_s=1000, credit_bytes=1e9, reserve_bytes=0):
-        self.datapath, self.loop = new_datapath(48, fence_s)
+        self.datapath, self.loop, self.fast_path = new_datapath(48, fence_s)
         self.datapath.lock()
         self.sockets, self.near_ends, self.far_ends = contextlib.ExitStack(), {}, {}
         for link in (IN, OUT, BACKUP, LAST_BACKUP):
@@ -141,21 +141,9 @@ def test_a_session_that_ended_after_its_events_were_given_is_not_read():
 
 def test_packets_do_not_wait_behind_register_writes(new_bench):
     bench = new_bench()
-    bench.feed(frame(frames.WRITES, b"cells") + packets(b"after"))
+    bench.feed(frame(frames.STREAM, b"cells") + packets(b"after"))
     assert bench.sent() == [(NEXT_TAG, b"after")]
-    assert bench.upcalls() == [(Upcall.WRITES, IN, b"cells")]
-
-
-def test_register_writes_are_passed_on_but_never_past_any_that_python_holds(new_bench):
-    bench, writes = new_bench(), frames.TAG.pack(TAG) + b"cells"
-    bench.feed(frame(frames.WRITES, writes))
-    assert bench.frames_on(OUT) == [(frames.WRITES, frames.TAG.pack(NEXT_TAG) + b"cells")]
-    bench.datapath.set_queue(OUT, True, 0)
-    bench.feed(frame(frames.WRITES, writes))
-    bench.datapath.set_queue(OUT, False, 0)
-    bench.feed(frame(frames.WRITES, writes))
-    assert bench.frames_on(OUT) == []
-    assert bench.upcalls() == [(Upcall.WRITES, IN, writes)] * 2
+    assert bench.upcalls() == [(Upcall.STREAM, IN, b"cells")]
 
 
 def test_nothing_is_sent_past_an_outbox(new_bench):
@@ -438,7 +426,7 @@ def test_both_make_the_same_of_any_stream_however_it_is_cut(seed):
 
 
 def test_the_native_loop_refuses_python_while_the_thread_may_use_it():
-    datapath, loop = native_datapath(48, 1)
+    datapath, loop, _ = native_datapath(48, 1)
     with pytest.raises(RuntimeError, match="lock"):
         loop.take()
     with pytest.raises(RuntimeError, match="lock"):

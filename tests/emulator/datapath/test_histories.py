@@ -8,18 +8,21 @@ import pytest
 
 from tasuki.forwarding import Phase
 from tasuki.forwarding.terms import ReplicaSet
-from tests.emulator.datapath.wired import FLOWS, WiredScene
+from tests.emulator.datapath.wired import ALWAYS_TICKING, FLOWS, UNTIMED, WiredScene
 from tests.support.graphs import COUNT, stateful
 
 SEEDS = range(12 * int(os.environ.get("TASUKI_FUZZ", "1")))
 CONTROLLERS_CELL = FLOWS
+with_each_pacing = pytest.mark.parametrize(
+    "pacing", [None, UNTIMED, ALWAYS_TICKING], ids=["python", "native", "ticking"]
+)
 
 
 class History(WiredScene):
     """`confirmed` has the values of a controller's cell that it was told are safe."""
 
-    def __init__(self, seed, **options):
-        super().__init__(stateful(1, "b", between="a"), seed, laziness=seed % 3 * 0.45, **options)
+    def __init__(self, seed, pacing):
+        super().__init__(stateful(1, "b", between="a"), seed, laziness=seed % 3 * 0.45, pacing=pacing)
         self.confirmed = []
 
     def edit(self):
@@ -81,9 +84,10 @@ class History(WiredScene):
         return self.nodes[name].cells(COUNT.id).nonzero()
 
 
+@with_each_pacing
 @pytest.mark.parametrize("seed", SEEDS)
-def test_with_no_fault_every_count_is_delivered_in_order_and_both_holders_have_it(seed):
-    with contextlib.closing(History(seed)) as history:
+def test_with_no_fault_every_count_is_delivered_in_order_and_both_holders_have_it(seed, pacing):
+    with contextlib.closing(History(seed, pacing)) as history:
         history.live_through(history.edit, *[history.raise_a_cell, history.take_a_turn] * 2)
         assert history.counts("tenant") == {"entered": history.sent, "delivered": history.sent}
         assert all(each.count == n for flow in history.flows() for n, each in enumerate(flow, 1))
@@ -93,9 +97,10 @@ def test_with_no_fault_every_count_is_delivered_in_order_and_both_holders_have_i
         assert sum(history.cells_on("b").values()) == history.sent + len(history.confirmed)
 
 
+@with_each_pacing
 @pytest.mark.parametrize("seed", SEEDS)
-def test_no_cut_or_crash_repeats_a_count_or_undoes_a_confirmed_write(seed):
-    with contextlib.closing(History(seed)) as history:
+def test_no_cut_or_crash_repeats_a_count_or_undoes_a_confirmed_write(seed, pacing):
+    with contextlib.closing(History(seed, pacing)) as history:
         history.live_through(
             history.cut_a_link,
             history.cut_off_a_switch,

@@ -8,10 +8,11 @@ import contextlib
 import functools
 import socket
 import struct
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 
-from tasuki.emulator.datapath import Upcall, frames, native_datapath
-from tasuki.emulator.engine import Cells
+from tasuki.emulator.datapath import Upcall, frames
+from tasuki.emulator.datapath.fast_path import NativeFastPath, Pacing
+from tasuki.emulator.engine import Cells, NativeLoop
 from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.link import Link
 from tasuki.forwarding import Delivery, HangUp, NodeMachine
@@ -21,15 +22,21 @@ from tests.forwarding.test_machine import Scene
 from tests.support.graphs import VNI
 
 FLOWS = 4
+UNTIMED = Pacing(tick_s=1e6, least_rest_s=0, longest_rest_s=0)
+ALWAYS_TICKING = UNTIMED._replace(tick_s=0)
 _NONBLOCKING_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 
 
 class WiredScene(Scene):
-    """After a frame, Python's turn is put off with the chance `laziness`. `heard` counts its messages."""
+    """After a frame, Python's turn is put off with the chance `laziness`. `heard` counts its messages.
 
-    def __init__(self, first, seed=0, *, laziness=0.0, segments=counting_segment):
+    With no `pacing`, nothing is offloaded.
+    """
+
+    def __init__(self, first, seed=0, *, laziness=0.0, has_digests=False, pacing=UNTIMED):
+        self._pacing, self.rings = pacing, defaultdict(list)
         self.datapaths, self.links, self.heard = {}, {}, Counter()
-        self._far_ends, self._laziness, self._segments = {}, laziness, segments
+        self._far_ends, self._laziness, self._has_digests = {}, laziness, has_digests
         super().__init__(first, seed)
 
     def close(self):
@@ -99,8 +106,10 @@ class WiredScene(Scene):
         for kind, subject, body in upcalls:
             if kind <= Upcall.SEGMENT_RAN:
                 node.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
+            elif kind == Upcall.UNSTEADY:
+                node.reclaim(subject)
             elif links[subject].session:
-                message = (frames.decode_message if kind == Upcall.MESSAGE else frames.decode_writes)(body)
+                message = (frames.decode_message if kind == Upcall.MESSAGE else frames.decode_stream)(body)
                 self.heard[type(message)] += 1
                 node.receive(links[subject].neighbour, message)
         return bool(upcalls)
@@ -146,10 +155,19 @@ class WiredScene(Scene):
     def _boot(self, name):
         for neighbour in self.fabric.neighbours[name]:
             self._unplug(name, neighbour)
-        datapath, loop = native_datapath(self.fabric.metadata_budget_bytes, 1e6)
+        loop = NativeLoop(self.fabric.metadata_budget_bytes)
+        datapath = loop.start_datapath(1e6)
         datapath.lock()
         machine = NodeMachine(
-            name, self.fabric, segments=self._segments, new_cells=Cells, new_loop=lambda _: loop
+            name,
+            self.fabric,
+            segments=functools.partial(
+                counting_segment, rings=self.rings[name] if self._has_digests else None
+            ),
+            new_cells=Cells,
+            new_loop=lambda _: loop,
+            digests=lambda _: self.rings[name],
+            fast_path=self._pacing and NativeFastPath(datapath, self._pacing),
         )
         new_link = functools.partial(Link, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1))
         self.datapaths[name] = datapath

@@ -50,7 +50,8 @@ class Packet(NamedTuple):
         return _PACKET.pack(*self).ljust(size_bytes, b"\0")
 
 
-def counting_segment(binding, cells, *, carried_bytes=0):
+def counting_segment(binding, cells, *, carried_bytes=0, rings=None):
+    """With a list of `rings`, each count is also a digest, whose ring is added to that list."""
     flow, generation, count = (p4.Field("packet", name) for name in ("flow", "generation", "count"))
     metadata = {name: p4.FieldType(9) for name in ("ingress_port", "egress_spec", "egress_port")}
     metadata |= {name: p4.FieldType(32) for name in ("instance_type", "packet_length")}
@@ -66,6 +67,7 @@ def counting_segment(binding, cells, *, carried_bytes=0):
         p4.WriteRegister(COUNT.name, flow, count),
         p4.Assign(p4.EGRESS_SPEC, p4.Const(2)),
         *[p4.SetValid(CARRIED_HEADER_PREFIX)] * bool(carried_bytes),
+        *[p4.Learn("counted", (count,))] * (rings is not None),
     )
     table = p4.Table("all", (), (p4.Action("count", (), body),), p4.Call("count"), None)
     segment = Segment(
@@ -78,6 +80,8 @@ def counting_segment(binding, cells, *, carried_bytes=0):
             arrays={COUNT.name: p4.Array(COUNT.name, "register", COUNT.size, COUNT.width_bits)},
         )
     )
+    if rings is not None:
+        rings += segment.digests.values()
     return segment.bind(segment.load_bank(p4.Entries()), cells)
 
 

@@ -149,8 +149,8 @@ def receive_frames(machine, neighbour, data):
         del stream[: frames.HEADER.size + len(body)]
         if kind == frames.PACKETS:
             machine.receive_packets(neighbour, body)
-        elif kind == frames.WRITES:
-            machine.receive(neighbour, frames.decode_writes(body))
+        elif kind == frames.STREAM:
+            machine.receive(neighbour, frames.decode_stream(body))
         elif kind == frames.MESSAGE:
             machine.receive(neighbour, frames.decode_message(body))
 

@@ -5,7 +5,7 @@ also answers and sends probes, and turns to the backups of a link that dies. It 
 fences and the order of backups are the forwarding machine's. Whatever is not routine goes up to Python as an
 *upcall*, or stays in the loop's outlets.
 
-The machine stays right beside it for four reasons.
+The machine stays right beside it for five reasons.
 
 - One lock covers the loop and all else here, and Python holds it whenever it uses the machine. So the machine
   never sees a packet half way, just as when it runs alone in the simulator.
@@ -13,12 +13,14 @@ The machine stays right beside it for four reasons.
   or gives a link up, and moves it to the link's outbox. Nothing is sent past an outbox that is not empty.
 - The backup that a packet takes is the one that the machine will choose when it hears of the dead link. That
   is before it does anything else, since each of its turns begins with the upcalls.
-- A message holds up the packets behind it on its link until Python has handled it. Only register writes do
-  not, since no packet may use a register before the `Close` that follows them.
+- A message holds up the packets behind it on its link until Python has handled it. Only register writes and
+  receipts do not, since a holder's role alone decides whether it runs a packet.
+- The machine takes a register back from the datapath before it decides anything about it.
 
 ```
 interface   what a node asks of a datapath: start here
 frames      the byte stream of a session
+fast_path   how the machine leaves steady registers to the datapath
 ```
 
 The thread itself is in engine/native: `datapath.h` lists its files.
@@ -26,17 +28,20 @@ The thread itself is in engine/native: `datapath.h` lists its files.
 
 from collections.abc import Callable
 
+from tasuki.emulator.datapath.fast_path import NativeFastPath, Pacing
 from tasuki.emulator.datapath.interface import GATED, Datapath, Rate, TrafficClass, Upcall
 from tasuki.emulator.engine import NativeLoop
+from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.packets import Loop
 
-NewDatapath = Callable[[int, float], tuple[Datapath, Loop]]
-"""Is given the metadata budget in bytes and the fence time. Returns a running datapath and its loop."""
+NewDatapath = Callable[[int, float], tuple[Datapath, Loop, FastPath | None]]
+"""Is given the metadata budget in bytes and the fence time. The datapath that it returns is running."""
 
 
-def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
+def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop, FastPath]:
     loop = NativeLoop(budget_bytes)
-    return loop.start_datapath(fence_s), loop
+    datapath = loop.start_datapath(fence_s)
+    return datapath, loop, NativeFastPath(datapath, Pacing())
 
 
 __all__ = [

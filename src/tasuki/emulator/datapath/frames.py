@@ -8,23 +8,26 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Goodbye, Update, Writes
+from tasuki.forwarding.messages import Goodbye, Receipt, Update, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
+from tasuki.forwarding.terms import Stamp
 
-PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
-"""`WRITES` is a message too, but packets may overtake it. It starts with its tag, which each hop swaps."""
+PACKETS, MESSAGE, PROBE, ALIVE, STREAM = range(5)
+"""A `STREAM` frame has `Writes` or a `Receipt`. Packets may overtake it, and a datapath may serve it."""
 FENCED = b"\xfffenced"
 """The last bytes of a session that is ended because the neighbour was silent. No frame begins so."""
 
 HEADER = struct.Struct("<BI")
-TAG = struct.Struct("<H")
+STREAM_HEAD = struct.Struct("<HQ??")
+"""The tag, the generation, whether it goes back, and whether it is a receipt."""
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
-_writes_decoder = msgspec.msgpack.Decoder(tuple[int, bool, tuple[Update, ...]])
+decode_updates = msgspec.msgpack.Decoder(tuple[Update, ...]).decode
+_decode_receipt = msgspec.msgpack.Decoder(tuple[Stamp, float]).decode
 
 
 def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
@@ -35,9 +38,10 @@ def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
         if isinstance(item, Batch):
             kind, body = PACKETS, item.records
             charged_bytes -= len(item.origins) // ORIGIN_BYTES * LENGTH_BYTES
-        elif isinstance(item, Writes) and not item.goes_back:
-            tag, *rest = msgspec.structs.astuple(item)
-            kind, body = WRITES, TAG.pack(tag) + _encode(rest)
+        elif isinstance(item, Writes | Receipt):
+            head = STREAM_HEAD.pack(item.tag, item.generation, item.goes_back, isinstance(item, Receipt))
+            rest = item.updates if isinstance(item, Writes) else (item.stamp, item.bytes_per_s)
+            kind, body = STREAM, head + _encode(rest)
         else:
             kind, body = MESSAGE, _encode(item)
         parts += (HEADER.pack(kind, len(body)), body)
@@ -52,17 +56,21 @@ def decode_message(body: bytes) -> Message | Goodbye:
         raise InputError(f"A neighbour sent a message that cannot be read: {error}.") from error
 
 
-def decode_writes(body: bytes) -> Writes:
+def decode_stream(body: bytes) -> Writes | Receipt:
     try:
-        return Writes(TAG.unpack_from(body)[0], *_writes_decoder.decode(memoryview(body)[TAG.size :]))
+        tag, generation, goes_back, is_receipt = STREAM_HEAD.unpack_from(body)
+        rest = memoryview(body)[STREAM_HEAD.size :]
+        if is_receipt:
+            return Receipt(tag, generation, goes_back, *_decode_receipt(rest))
+        return Writes(tag, generation, goes_back, decode_updates(rest))
     except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"A neighbour sent register writes that cannot be read: {error}.") from error
+        raise InputError(f"A neighbour sent writes or a receipt that cannot be read: {error}.") from error
 
 
 def split_frame(stream: bytearray) -> tuple[int, bytes | None]:
     """Returns the first frame's kind, and its body unless that is cut short. Its header must be whole."""
     kind, length = HEADER.unpack_from(stream)
-    if kind > WRITES or length > _LARGEST_FRAME_BYTES:
+    if kind > STREAM or length > _LARGEST_FRAME_BYTES:
         raise InputError(f"A neighbour sent a frame of kind {kind} and {length} bytes.")
     end = HEADER.size + length
     return kind, bytes(stream[HEADER.size : end]) if end <= len(stream) else None

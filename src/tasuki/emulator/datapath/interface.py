@@ -10,6 +10,7 @@ class Upcall(enum.IntEnum):
     MOVED = 1
     """Packets have come in. This and the next have no subject, and are also the bits of `wake_on`."""
     SEGMENT_RAN = 2
+    """A holder that is not offloaded has run packets."""
     MESSAGE = 3
     """The body is a neighbour's message."""
     ENDED = 4
@@ -30,12 +31,14 @@ class Upcall(enum.IntEnum):
 
     The body is empty for a link, and for an intake is its descriptor, as a native word.
     """
-    WRITES = 12
-    """The body is register writes that end here, or could not be passed on at once."""
+    STREAM = 12
+    """The body is writes or a receipt that the datapath could not serve."""
+    UNSTEADY = 13
+    """The subject is an offloaded holder, which exports nothing more until it has been reclaimed."""
 
 
 GATED = 4
-"""The bit of `wake_on` for packets in `GATE_OUTLET`."""
+"""The bit of `wake_on` for packets at the gate of a holder that is not offloaded."""
 
 
 class TrafficClass(enum.IntEnum):

@@ -18,6 +18,7 @@ native                   the C behind them
 ```
 """
 
+from tasuki.emulator.engine._native import Datapath as NativeDatapath
 from tasuki.emulator.engine._native import count_ticks, fingerprint, make_packets, note_progress, sift_packets
 from tasuki.emulator.engine.cells import Cells
 from tasuki.emulator.engine.datagrams import (
@@ -45,6 +46,7 @@ __all__ = [
     "BankImage",
     "Cells",
     "Compiler",
+    "NativeDatapath",
     "NativeLoop",
     "Replica",
     "Result",

@@ -101,6 +101,7 @@ class Loop:
         may_defer: bool = False,
         sheds_excess: bool = False,
         large_bytes: int = ...,
+        holder: int = ...,
         /,
     ) -> None: ...
     def begin_turn(self) -> None: ...
@@ -147,6 +148,29 @@ class Datapath:
     def read_bytes(self, link: int, /) -> int: ...
     def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None: ...
     def probe(self, link: int, /) -> None: ...
+    def add_relay(
+        self, generation: int, goes_back: bool, source: tuple[int, int], onward: tuple[int, int], /
+    ) -> None:
+        """See `tasuki.emulator.datapath.fast_path`, for this and the next three."""
+
+    def remove_relays(self, generation: int, /) -> None: ...
+    def offload_holder(
+        self,
+        number: int,
+        way: tuple[int, int],
+        goes_back: bool,
+        is_running: bool,
+        stamp: tuple[int, int, int],
+        copies: list[tuple[bytes, tuple[mmap, memoryview, memoryview, int, int], int, int]],
+        records: bytes,
+        origins: bytes,
+        bytes_per_s: float,
+        pacing: tuple[float, float, float, float, float, int],
+        /,
+    ) -> None: ...
+    def reclaim_holder(
+        self, number: int, /
+    ) -> tuple[int, bool, list[tuple[bytes, bytes, bytes, int]], int, float]: ...
     def set_intake(self, socket: int, interval_s: float, phase_s: float, elder: int, /) -> None: ...
     def empty_intake(self, socket: int, /) -> None: ...
     def stop_intake(self, socket: int, /) -> None: ...

@@ -33,6 +33,8 @@ def _last_used(cell: int, other: int) -> int:
 
 
 class BucketCells(Cells):
+    _time_position = TIME_POSITION
+
     def __init__(self, width_bits: int, size: int, booted_us: Callable[[], int] = _booted_us) -> None:
         super().__init__(width_bits, size)
         self._booted_us = booted_us

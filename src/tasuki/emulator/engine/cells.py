@@ -52,6 +52,8 @@ class Cells:
     a flag for any change, and a byte for each cell: never written, dirty, or written and since taken.
     """
 
+    _time_position = -1  # The bit at which a cell has a time by its machine's clock, if it has one.
+
     def __init__(self, width_bits: int, size: int) -> None:
         self.is_new = True
         """No version has taken them up, and they have been given nothing."""
@@ -75,6 +77,11 @@ class Cells:
         mark_words = _HEAD_WORDS + -(-shape.size // WORD_BYTES)
         values = self._buffers.setdefault((0, shape.width_bits, shape.size), zeroed(value_words))
         return values, self._buffers.setdefault((1, shape.width_bits, shape.size), zeroed(mark_words))
+
+    def for_the_datapath(self) -> tuple[mmap.mmap, memoryview, memoryview, int, int]:
+        """Returns what native/holders.c needs to take and apply changes, for the present shape."""
+        changed = self._head[CHANGED : CHANGED + 1]
+        return self.values, self._cell_marks, changed, self.value_bytes, self._time_position
 
     def take_up(self, shape: Shape, presets: Presets) -> None:
         """Gives the cells a version's shape, and sets those whose presets it has changed."""

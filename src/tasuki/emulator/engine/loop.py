@@ -36,7 +36,7 @@ class NativeLoop:
             machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s, rule.allowance.packet_s)
         sources, exits = _words(rule.sources), _exits(rule.exits)
         limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
-        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits)
+        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits, rule.holder)
         if machine:
             order = rule.ordering
             self._loop.set_ordering(

@@ -92,7 +92,7 @@ class Node:
         self._cabling, self._directory = fabric.cabling(name), directory
         self._on_change, self._on_traffic = on_change, on_traffic
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
-        self._datapath, packet_loop = new_datapath(fabric.metadata_budget_bytes, fence_s)
+        self._datapath, packet_loop, fast_path = new_datapath(fabric.metadata_budget_bytes, fence_s)
         self._machine = NodeMachine(
             name,
             fabric,
@@ -102,6 +102,7 @@ class Node:
             new_loop=lambda _: packet_loop,
             spare_bytes=self._spare_bytes,
             digests=digests,
+            fast_path=fast_path,
         )
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
@@ -409,7 +410,8 @@ class Node:
         return self._machine.may_write(register_id)
 
     def stamp(self, register_id: str) -> Stamp:
-        return self._machine.stamp(register_id)
+        with self.exclusive():
+            return self._machine.stamp(register_id)
 
     @contextlib.contextmanager
     def tap(self, neighbour: str, callback: Callable[[bool, bytes], None]) -> Iterator[None]:
@@ -491,6 +493,8 @@ class Node:
             for kind, subject, body in upcalls:
                 if kind <= Upcall.SEGMENT_RAN:
                     self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
+                elif kind == Upcall.UNSTEADY:
+                    self._machine.reclaim(subject)
                 elif kind == Upcall.OVERLOADED:
                     self._report_overload(body, subject / 1000)
                 elif kind == Upcall.UNREACHABLE and self._hosts:

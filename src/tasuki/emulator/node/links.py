@@ -138,8 +138,8 @@ class Links:
             return  # An earlier upcall of the same list has ended it.
         elif kind == Upcall.MESSAGE:
             self._receive(link, frames.decode_message, body)
-        elif kind == Upcall.WRITES:
-            self._receive(link, frames.decode_writes, body)
+        elif kind == Upcall.STREAM:
+            self._receive(link, frames.decode_stream, body)
         elif kind == Upcall.ENDED:
             self._fail(link, "the neighbour ended the session, or garbled it")
         elif kind == Upcall.SILENT:

@@ -15,6 +15,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Ingress, Register, Run
+from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
@@ -88,6 +89,7 @@ class NodeMachine:
         new_loop: Callable[[int], Loop] = PacketLoop,
         spare_bytes: Callable[[str], float] = lambda _: math.inf,
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
+        fast_path: FastPath | None = None,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes those of meters.
 
@@ -97,7 +99,7 @@ class NodeMachine:
         self._segments, self._digests = segments, digests
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         self._copies = Copies(new_cells, new_buckets or new_cells, self._traffic.marks)
-        self._custody = Custody(self._traffic, self._copies)
+        self._custody = Custody(self._traffic, self._copies, fast_path)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
         self._generations = self._traffic.generations
@@ -147,6 +149,8 @@ class NodeMachine:
                     self._custody.receive(neighbour, message)
 
     def remove(self, number: int) -> None:
+        if number in self._generations:
+            self._custody.offload.reclaim(self._generations[number].routes.deployment)
         self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
@@ -379,6 +383,11 @@ class NodeMachine:
         if self._custody.gates.needs_export:
             self._closing.account()
 
+    def reclaim(self, holder: int) -> None:
+        """The fast path can serve a holder no longer."""
+        if vertex := self._traffic.vertices.get(holder):
+            self._custody.offload.reclaim(vertex.generation.routes.deployment)
+
     def withhold_digests(self) -> None:
         """To be called before any are read, so that those of packets which wait at a gate are not."""
         if any(vertex.gate and vertex.digests for vertex in self._traffic.vertices.values()):
@@ -401,6 +410,8 @@ class NodeMachine:
         for vertex in traffic.holds.deferring:
             if vertex not in closing.to_examine:
                 closing.releasing[vertex] = None
+        if closing.settled:
+            self._custody.offload.offload_holders()
         if self.settled:
             return []
         # The ports of an invitation are guarded only once its notice has been acted on.
@@ -591,6 +602,7 @@ class NodeMachine:
         return copy.cells if copy else None
 
     def stamp(self, register_id: str) -> Stamp:
+        self._custody.offload.reclaim_register(register_id)
         copy = self._copies.by_id.get(register_id)
         return copy.stamp if copy else UNUSED
 

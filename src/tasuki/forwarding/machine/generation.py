@@ -26,7 +26,7 @@ from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.marks import Lanes
 from tasuki.forwarding.messages import Refuse, StreamMessage
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
-from tasuki.forwarding.packets import Allowance, Runner
+from tasuki.forwarding.packets import NO_TAG, Allowance, Runner
 from tasuki.forwarding.terms import Stamp
 
 _NONE: frozenset[Any] = frozenset()
@@ -120,6 +120,7 @@ class Vertex:
         "has_refused",
         "has_softened",
         "held",
+        "holder",
         "holding",
         "hops_in_use",
         "index",
@@ -147,6 +148,7 @@ class Vertex:
         self.duty = Duty.RUN
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
+        self.holder = NO_TAG
         self.gate: Gate | None = None
         self.gated_packets = 0
         self.holding = False

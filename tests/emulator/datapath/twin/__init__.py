@@ -1,4 +1,7 @@
-"""A datapath in Python, with the names of the C files in engine/native. Tests hold the two together."""
+"""A datapath in Python, with the names of the C files in engine/native. Tests hold the two together.
+
+It has no fast path for registers, whose twin is the forwarding machine itself.
+"""
 
 import time
 
@@ -8,4 +11,4 @@ from tests.emulator.datapath.twin.thread import PythonDatapath
 
 def python_datapath(budget_bytes, fence_s):
     loop = PacketLoop(budget_bytes, time.thread_time, time.monotonic)
-    return PythonDatapath(loop, fence_s), loop
+    return PythonDatapath(loop, fence_s), loop, None

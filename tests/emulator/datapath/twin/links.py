@@ -9,7 +9,6 @@ import socket
 import struct
 import sys
 import termios
-from collections.abc import Mapping
 from dataclasses import replace
 
 from tasuki.emulator.datapath import frames
@@ -22,7 +21,6 @@ from tasuki.forwarding.packets import (
     NO_TAG,
     ORIGIN_BYTES,
     RECORD_HEADER,
-    Exit,
     record,
     split_records,
 )
@@ -45,10 +43,8 @@ _LAST_DATA_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` in a `tcp_info`.
 
 
 class Link:
-    def __init__(
-        self, shared: Shared, links: Mapping[int, "Link"], number: int, credit: Bucket, reserve_bytes: float
-    ) -> None:
-        self._shared, self._links, self._number = shared, links, number
+    def __init__(self, shared: Shared, number: int, credit: Bucket, reserve_bytes: float) -> None:
+        self._shared, self._number = shared, number
         self.set_speed(credit, reserve_bytes)
         self.watched = self.tapped = False
         self._socket = -1
@@ -232,11 +228,6 @@ class Link:
         if shed:
             self._tell(Upcall.SHED, bytes(shed))
 
-    @property
-    def is_clear(self) -> bool:
-        """Whether a frame would go at once, and overtake nothing."""
-        return self._socket >= 0 and not self.queued and not self.unsent
-
     # Reading
 
     def _serve(self, events: int) -> None:
@@ -290,7 +281,8 @@ class Link:
             except InputError:
                 self.end_session()
                 return
-            self._stalled = (self._blocked and kind == frames.PACKETS) or self._shared.is_python_behind
+            would_overtake = self._blocked and kind in (frames.PACKETS, frames.STREAM)
+            self._stalled = would_overtake or self._shared.is_python_behind
             if self._stalled or body is None:
                 break
             del self._unread[: frames.HEADER.size + len(body)]
@@ -311,26 +303,8 @@ class Link:
         elif kind == frames.MESSAGE:
             self._tell(Upcall.MESSAGE, body)
             self._blocked = True
-        elif kind == frames.WRITES and not self._relay_writes(body):
-            self._tell(Upcall.WRITES, body)
-
-    def _next_hop_of_writes(self, body: bytes) -> Exit | None:
-        if len(body) < frames.TAG.size:
-            return None
-        return self._shared.loop.next_hop(self._number, *frames.TAG.unpack_from(body))
-
-    def _relay_writes(self, body: bytes) -> bool:
-        """Passes register writes along their route, unless they lack credit or might overtake Python's."""
-        hop = self._next_hop_of_writes(body)
-        if hop is None or (onward := self._links.get(hop.outlet)) is None:
-            return False
-        if self._blocked or self._shared.wants_python or not onward.is_clear:
-            return False
-        onward.usable_credit()
-        if onward.credit.level < len(body):
-            return False
-        onward.credit.level -= len(body)
-        return onward._write_frame(frames.WRITES, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])
+        elif kind == frames.STREAM:
+            self._tell(Upcall.STREAM, body)
 
 
 def _since_last_data_s(descriptor: int) -> float:

@@ -12,7 +12,7 @@ import weakref
 
 from tasuki.emulator.datapath.interface import GATED, Rate, Upcall
 from tasuki.forwarding.loop import PacketLoop
-from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLET, MAY_GROW_OUTLET
+from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLETS, MAY_GROW_OUTLET
 from tasuki.p4 import Queue
 from tests.emulator.datapath.twin.hosts import Intake, Policer, deliver
 from tests.emulator.datapath.twin.links import WATCH, Link
@@ -65,7 +65,7 @@ class PythonDatapath:
     def _give_lock(self) -> None:
         shared = self._shared
         activity = Upcall.MOVED * shared.moved | Upcall.SEGMENT_RAN * shared.loop.ran
-        activity |= GATED * (GATE_OUTLET in shared.loop.outlets)
+        activity |= GATED * any(number >= GATE_OUTLETS for number in shared.loop.outlets)
         if shared.wants_python or activity & self._wake_on:
             os.eventfd_write(self._doorbell, 1)
         self._lock.release()
@@ -157,7 +157,7 @@ class PythonDatapath:
                 deliver(self._shared, *self._deliveries[number], records)
                 del outlets[number]
             elif number not in self._links:
-                may_wait = number == GATE_OUTLET or (
+                may_wait = number >= GATE_OUTLETS or (
                     number == MAY_GROW_OUTLET and len(records) <= COPIED_BYTES
                 )
                 self._shared.wants_python |= not may_wait
@@ -177,7 +177,7 @@ class PythonDatapath:
         if link in self._links:
             self._links[link].set_speed(credit, reserve_bytes)
         else:
-            self._links[link] = Link(self._shared, self._links, link, credit, reserve_bytes)
+            self._links[link] = Link(self._shared, link, credit, reserve_bytes)
 
     def set_session(self, link: int, socket: int, /) -> None:
         if socket >= 0:

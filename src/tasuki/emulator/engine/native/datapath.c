@@ -61,13 +61,15 @@ static void serve_event(Datapath *self, struct epoll_event event) {
 }
 
 static bool may_wait(Outlet *outlet) {
-    return outlet->number == GATE_OUTLET || (outlet->number == MAY_GROW_OUTLET && outlet->records.used <= COPIED_BYTES);
+    return outlet->number >= GATE_OUTLETS || (outlet->number == MAY_GROW_OUTLET && outlet->records.used <= COPIED_BYTES);
 }
 
-static bool has_gated_packets(Loop *loop) {
-    for (size_t place = 0; place < loop->outlet_count; place++)
-        if (loop->outlets[place].number == GATE_OUTLET)
+static bool has_packets_for_pythons_gates(Datapath *self) {
+    for (size_t place = 0; place < self->loop->outlet_count; place++) {
+        i64 holder = self->loop->outlets[place].number - GATE_OUTLETS;
+        if (holder >= 0 && !is_offloaded(self, holder))
             return true;
+    }
     return false;
 }
 
@@ -100,6 +102,7 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     if (self->loop->outlet_count)
         self->busy_at = self->now;
     read_clock(self); /* Segments take time, and a neighbour is trusted only if it was heard lately. */
+    serve_holders(self);
     empty_outlets(self);
 }
 
@@ -108,6 +111,7 @@ static void set_timer(Datapath *self) {
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);
+    at = fmin(at, holders_due_at(self));
     if (at == self->timer_at)
         return;
     self->timer_at = at;
@@ -117,11 +121,6 @@ static void set_timer(Datapath *self) {
         setting.it_value = (struct timespec){at, (at - floor(at)) * 1e9};
     }
     timerfd_settime(self->timer, TFD_TIMER_ABSTIME, &setting, NULL);
-}
-
-static void note_runs(Datapath *self) {
-    self->activity |= self->loop->ran ? SEGMENT_RAN : 0;
-    self->loop->ran = false;
 }
 
 /* Whoever waits for the lock holds the gate, so the other thread cannot take it twice running. */
@@ -140,9 +139,9 @@ static bool try_lock(Datapath *self) {
 }
 
 static void give_lock(Datapath *self) {
-    set_timer(self);
     note_runs(self);
-    unsigned activity = self->activity | (has_gated_packets(self->loop) ? GATED : 0);
+    set_timer(self);
+    unsigned activity = self->activity | (has_packets_for_pythons_gates(self) ? GATED : 0);
     bool rings = !self->rang && (self->wants_python || activity & self->wake_on);
     self->rang |= rings;
     pthread_mutex_unlock(&self->lock);
@@ -200,6 +199,7 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
         return NULL;
     self->loop = (Loop *)Py_NewRef(loop);
     loop->queue_between = queue_between;
+    loop->is_offloaded = is_offloaded;
     loop->datapath = self;
     self->fence_s = fence_s;
     self->timer_at = self->watch_at = self->silence_at = INFINITY;
@@ -222,6 +222,7 @@ static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
     wake(self);
     if (self->now - self->busy_at > IDLE_S) {
         loop_shrink(self->loop);
+        shrink_holders(self);
         release(&self->spare);
     }
     Py_RETURN_NONE;
@@ -264,12 +265,14 @@ static void datapath_dealloc(Datapath *self) {
                          &self->deliveries, &self->dead_links};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++)
         release(buffers[i]);
+    free_streams(self);
     free(self->slots);
     close(self->epoll);
     close(self->timer);
     close(self->doorbell);
     self->loop->in_thread = false;
     self->loop->queue_between = NULL;
+    self->loop->is_offloaded = NULL;
     Py_DECREF(self->loop);
     Py_TYPE(self)->tp_free(self);
 }
@@ -279,10 +282,6 @@ static PyObject *get_doorbell(Datapath *self, PyObject *Py_UNUSED(nothing)) {
 }
 
 /* All that follows needs the lock. */
-#define PARSE(...) \
-    if (!loop_is_ours(self->loop) || !PyArg_ParseTuple(arguments, __VA_ARGS__)) \
-        return NULL; \
-    read_clock(self)
 #define PARSE_LINK(format, ...) \
     i64 number; \
     PARSE("L" format, &number, ##__VA_ARGS__); \
@@ -514,6 +513,10 @@ PyTypeObject DatapathType = {
         METHOD("read_bytes", read_bytes, METH_VARARGS),
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
+        METHOD("add_relay", add_relay, METH_VARARGS),
+        METHOD("remove_relays", remove_relays, METH_VARARGS),
+        METHOD("offload_holder", offload_holder, METH_VARARGS),
+        METHOD("reclaim_holder", reclaim_holder, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),
         METHOD("stop_intake", stop_intake, METH_VARARGS),
         METHOD("empty_intake", empty_intake, METH_VARARGS),

@@ -4,6 +4,7 @@
  *   datapath.c   the thread, its lock, and what Python sees
  *   links.c      sessions with neighbours: frames, liveness and capacity
  *   hosts.c      datagrams from and to hosts: batching and policing
+ *   streams.h    register writes, receipts and gates, while they are steady
  *
  * Every function is called with the lock held, by either thread, and none needs the GIL.
  */
@@ -15,9 +16,11 @@
 
 /* The kinds of upcall. The first two are also bits of `activity`. */
 enum {
-    MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, WRITES,
+    MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, STREAM, UNSTEADY,
 };
 enum { GATED = 4 }; /* One more bit of `wake_on`. */
+/* As in tasuki.emulator.datapath.frames. */
+enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME };
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
@@ -32,7 +35,8 @@ typedef struct {
     int socket;    /* -1 while there is no session */
     u16 session;   /* Rises with each, so that an event of an earlier one can be told apart. */
     u32 interest;  /* the events that epoll watches for */
-    bool blocked;  /* A message has gone to Python, and no packet may overtake it. */
+    bool blocked;  /* A message has gone to Python, and no packet or stream may overtake it. */
+    bool diverted; /* A stream's frame has gone to Python, so later ones must follow it there. */
     bool stalled;  /* Nothing is read until Python has caught up. */
     bool waiting;  /* Packets could not go when they were last looked at. */
     bool queued;   /* Python has something to send first. */
@@ -78,7 +82,7 @@ typedef struct {
     double fence_s, now, busy_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
-    Buffer links, intakes, policers, deliveries; /* arrays of those structures */
+    Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */
     Buffer dead_links; /* the numbers of those that Python has yet to hear of */
     Policer *last_policer;
     double wall_clock_ahead_s; /* of `now`, when hosts were last read */
@@ -91,6 +95,12 @@ static inline void refill(Bucket *self, double now, double depth) {
     self->level = Py_MIN(self->level + (now - self->at) * self->per_s, depth);
     self->at = now;
 }
+
+/* Begins a method that needs the lock. */
+#define PARSE(...) \
+    if (!loop_is_ours(self->loop) || !PyArg_ParseTuple(arguments, __VA_ARGS__)) \
+        return NULL; \
+    read_clock(self)
 
 /* datapath.c */
 void read_clock(Datapath *);
@@ -112,6 +122,19 @@ bool send_packets(Datapath *, Link *, Outlet *);
 Queue queue_between(void *datapath, i64 in_link, i64 out_link);
 double usable_credit(Datapath *, Link *);
 void probe(Datapath *, Link *);
+
+/* streams.c, holders.c and stream_methods.c */
+bool serve_stream(Datapath *, Link *, Frame body); /* False leaves the frame to Python. */
+bool is_offloaded(void *datapath, i64 holder);
+void note_runs(Datapath *);
+void serve_holders(Datapath *);
+double holders_due_at(Datapath *);
+void shrink_holders(Datapath *);
+void free_streams(Datapath *); /* This and the next four need the GIL. */
+PyObject *add_relay(Datapath *, PyObject *arguments);
+PyObject *remove_relays(Datapath *, PyObject *arguments);
+PyObject *offload_holder(Datapath *, PyObject *arguments);
+PyObject *reclaim_holder(Datapath *, PyObject *arguments);
 
 /* hosts.c */
 size_t read_hosts(Datapath *, int socket, size_t enough);

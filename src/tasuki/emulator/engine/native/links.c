@@ -15,7 +15,6 @@
 #include <sys/socket.h>
 
 /* As in tasuki.emulator.datapath.frames. */
-enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME };
 enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, TAG_BYTES = 2 };
 static const char FENCED[] = "\377fenced";
 
@@ -218,32 +217,7 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
     return true;
 }
 
-/* Says whether a frame would go at once, and overtake nothing. */
-static bool is_clear(Link *link) {
-    return link && link->socket >= 0 && !link->queued && !link->unsent.used;
-}
-
 /* Reading */
-
-static const Exit *next_hop_of_writes(Datapath *self, Link *link, Frame body) {
-    if (body.length < TAG_BYTES)
-        return NULL;
-    return loop_next_hop(self->loop, INDEX_IN(self->links, link), body.bytes[0] | body.bytes[1] << 8);
-}
-
-/* Passes register writes along their route, unless they lack credit, or might overtake any that Python holds. */
-static bool relay_writes(Datapath *self, Link *link, Frame body) {
-    const Exit *exit = next_hop_of_writes(self, link, body);
-    Link *next = exit ? find_link(self, exit->outlet) : NULL;
-    if (link->blocked || self->wants_python || !is_clear(next))
-        return false;
-    usable_credit(self, next);
-    if (next->credit.level < body.length)
-        return false;
-    u8 head[] = {WRITES_FRAME, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
-    next->credit.level -= body.length;
-    return write_link(self, next, (Frame){head, sizeof head}, from(body, TAG_BYTES));
-}
 
 static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     if (kind == PACKETS_FRAME) {
@@ -256,8 +230,10 @@ static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     } else if (kind == MESSAGE_FRAME) {
         tell(self, link, MESSAGE, body);
         link->blocked = true;
-    } else if (kind == WRITES_FRAME && !relay_writes(self, link, body))
-        tell(self, link, WRITES, body);
+    } else if (kind == STREAM_FRAME && (link->diverted || !serve_stream(self, link, body))) {
+        tell(self, link, STREAM, body);
+        link->diverted = true;
+    }
 }
 
 /* Links pass one buffer round, so that it stays in the cache. Only one with something unread keeps it. */
@@ -277,11 +253,12 @@ static void take_frames(Datapath *self, Link *link) {
         u8 kind = rest.bytes[0];
         u32 length;
         memcpy(&length, rest.bytes + 1, sizeof length);
-        if (kind > WRITES_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
+        if (kind > STREAM_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
             end_session(self, link);
             return;
         }
-        link->stalled = (link->blocked && kind == PACKETS_FRAME) || self->upcalls.used > MOST_UPCALL_BYTES;
+        bool would_overtake = link->blocked && (kind == PACKETS_FRAME || kind == STREAM_FRAME);
+        link->stalled = would_overtake || self->upcalls.used > MOST_UPCALL_BYTES;
         if (link->stalled || rest.length < FRAME_HEADER_BYTES + length)
             break;
         take_frame(self, link, kind, slice(rest, FRAME_HEADER_BYTES, length));
@@ -289,7 +266,7 @@ static void take_frames(Datapath *self, Link *link) {
         rest = from(rest, FRAME_HEADER_BYTES + length);
     }
     keep_unread(self, link, rest);
-    self->has_blocked_links |= link->blocked || link->stalled;
+    self->has_blocked_links |= link->blocked || link->diverted || link->stalled;
     set_interest(self, link);
     if (answers)
         write_frame(self, link, ALIVE_FRAME, (Frame){0});
@@ -340,7 +317,7 @@ void resume_links(Datapath *self) {
     self->has_blocked_links = false;
     FOR_EACH(Link, link, self->links) {
         bool was_stalled = link->stalled;
-        link->blocked = link->stalled = false;
+        link->blocked = link->diverted = link->stalled = false;
         if (was_stalled)
             take_frames(self, link);
     }

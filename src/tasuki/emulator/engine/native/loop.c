@@ -165,6 +165,18 @@ static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double start
         rule->counts[RUN_US] += run_s * 1e6 + 0.5;
 }
 
+static bool is_among(Buffer numbers, i64 wanted) {
+    FOR_EACH(i64, number, numbers)
+        if (*number == wanted)
+            return true;
+    return false;
+}
+
+static void note_run(Loop *self, Rule *rule) {
+    if (rule->holder != NO_TAG && !is_among(self->ran, rule->holder))
+        append(&self->ran, &rule->holder, sizeof rule->holder);
+}
+
 static void run(Loop *self, Gathered *gathered, u64 now_us) {
     double started_at = start_timing(gathered);
     double started_s = gathered->excess_count ? cpu_clock() : 0;
@@ -178,7 +190,7 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
     }
     charge_time(self, gathered, gathered->rules[0], started_at, gathered->bytes);
     gathered->count = gathered->excess_count = gathered->bytes = 0;
-    self->ran = true;
+    note_run(self, gathered->rules[0]);
 }
 
 static bool spend(Allowance *self, size_t length, u64 now_us, bool is_copy) {
@@ -202,7 +214,7 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, Label label, u6
     double started_s = label.excess ? cpu_clock() : 0;
     machine->revision = revision;
     machine_run(machine, &packet, 1, now_us);
-    self->ran = true;
+    note_run(self, rule);
     take_mark(&rule->renumbering, label.mark);
     for (bool is_copy = false;; is_copy = true) {
         size_t length = packet.port == NO_PORT ? 0 : packet.frame.length;
@@ -243,7 +255,7 @@ static void show_queues(Loop *self, Rule *rule, i64 link) {
     Region queues = rule->machine->queues;
     for (size_t i = rule->exit_count; i--;) { /* A group's first exit comes before its backups, and must win. */
         Exit *exit = &rule->exits[i];
-        if ((u64)exit->group < queues.length / sizeof(Queue) && exit->outlet != GATE_OUTLET)
+        if ((u64)exit->group < queues.length / sizeof(Queue) && exit->outlet < GATE_OUTLETS)
             ((Queue *)queues.bytes)[exit->group] = self->queue_between(self->datapath, link, exit->outlet);
     }
 }
@@ -352,22 +364,38 @@ void loop_enter(Loop *self, Frame datagram, u16 excess) {
     leave(self, rule, find_exit(rule, group), frame, label);
 }
 
-const Exit *loop_next_hop(Loop *self, i64 link, u16 tag) {
-    Rule *rule = *find_rule(self, tag);
-    for (size_t i = 0; rule && !rule->machine && i < rule->number_count; i++)
-        if (rule->numbers[i] == link)
-            return find_exit(rule, 0);
+/* Gates */
+
+Outlet *loop_find_outlet(Loop *self, i64 number) {
+    for (size_t place = 0; place < self->outlet_count; place++)
+        if (self->outlets[place].number == number)
+            return &self->outlets[place];
     return NULL;
 }
 
-/* Failing over */
-
-static bool is_among(Buffer numbers, i64 wanted) {
-    FOR_EACH(i64, number, numbers)
-        if (*number == wanted)
-            return true;
-    return false;
+void loop_put_back(Loop *self, i64 outlet, Frame records, Frame origins) {
+    const Origin *origin = (const Origin *)origins.bytes, *end = origin + origins.length / sizeof(Origin);
+    Frame packet;
+    for (u16 tag; origin < end && next_record(&records, &tag, &packet); origin++)
+        add_packet(open_outlet(self, &(Exit){.outlet = outlet}), tag, packet, *origin);
 }
+
+/* Python gets a packet that does not fit its link, or whose entry holds its packets and so shows no exits. */
+void loop_let_out(Loop *self, Frame records, const Origin *origin) {
+    Frame packet;
+    for (u16 tag; next_record(&records, &tag, &packet); origin++) {
+        Rule *rule = *find_rule(self, origin->tag);
+        Exit *gate = rule ? find_exit(rule, origin->group) : NULL;
+        bool has_exit = gate && gate->outlet >= GATE_OUTLETS && gate + 1 < rule->exits + rule->exit_count;
+        if (has_exit && (i64)packet.length <= gate[1].most_bytes) {
+            mark_counted(self, rule);
+            leave(self, rule, gate + 1, packet, (Label){tag & EXCESS, origin->revision, origin->mark});
+        } else
+            add_packet(open_outlet(self, &(Exit){.outlet = NO_ROUTE_OUTLET}), tag, packet, *origin);
+    }
+}
+
+/* Failing over */
 
 static Rule *rule_with_tag(Loop *self, i64 tag) {
     Rule *found = *find_rule(self, tag);

@@ -8,7 +8,7 @@ enum {
     EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
 enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
-enum { GATE_OUTLET = SAMPLES_OUTLET + 5 };
+enum { NO_ROUTE_OUTLET = SAMPLES_OUTLET + 5, GATE_OUTLETS = 2 * SAMPLES_OUTLET, NO_TAG = -1 };
 enum { VNI_KEY = 1 << 24, MOST_MARK_TABLES = 1 << 20 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
@@ -22,7 +22,7 @@ typedef struct {
 typedef struct Rule {
     struct Rule *next, *next_counted;
     Machine *machine;
-    i64 key, tag, in_port, large_bytes, *numbers;
+    i64 key, tag, holder, in_port, large_bytes, *numbers;
     Exit too_big, *exits;
     size_t number_count, exit_count;
     bool counted, is_sampled, may_defer, sheds_excess;
@@ -62,11 +62,13 @@ typedef struct {
     u64 turn, spell; /* A spell of turns lasts until the node has caught up. */
     bool has_deferred;
     bool is_behind; /* Set while some link has more waiting than was read. */
-    bool ran;       /* Set when a segment runs. */
     bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */
     /* Says what a packet finds between two links. It is NULL, and queues are empty, without a datapath. */
     Queue (*queue_between)(void *datapath, i64 in_link, i64 out_link);
+    /* Says whether the datapath keeps a holder's gate. It is NULL without a datapath. */
+    bool (*is_offloaded)(void *datapath, i64 holder);
     void *datapath;
+    Buffer ran; /* the numbers of the holders whose segments have run */
     Rule *counted, untagged, *buckets[BUCKET_COUNT];
     /* The first `outlet_count` have packets. The others keep their buffers for the next to be used. */
     Outlet *outlets;
@@ -81,8 +83,13 @@ void loop_enter(Loop *, Frame datagram, u16 excess);
 
 /* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */
 Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);
-/* Returns where a tag from this link is passed on to, if its entry does nothing else, or NULL. */
-const Exit *loop_next_hop(Loop *, i64 link, u16 tag);
+
+/* Returns NULL for an outlet with no packets. */
+Outlet *loop_find_outlet(Loop *, i64 number);
+/* Returns packets to the outlet from which Python took them. */
+void loop_put_back(Loop *, i64 outlet, Frame records, Frame origins);
+/* Sends packets that have waited at a gate to the exits that their groups have now. */
+void loop_let_out(Loop *, Frame records, const Origin *origins);
 
 /* Moves what waits for links that have died to the backups. `dead` is an array of their numbers. */
 void loop_fail_over(Loop *, Buffer dead);

@@ -1,8 +1,6 @@
 /* What Python sees of the packet loop. ../_native.pyi describes it. */
 #include "markers.h"
 
-enum { NO_TAG = -1 };
-
 bool loop_is_ours(Loop *self) {
     if (self->in_thread)
         PyErr_SetString(PyExc_RuntimeError, "the datapath's lock must be held");
@@ -38,11 +36,19 @@ static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
     PyObject *taken = PyList_New(0);
     self->excess_s = self->is_behind ? self->excess_s : 0;
     self->has_deferred = false;
+    size_t kept = 0;
     for (Outlet *outlet = self->outlets; self->outlet_count; outlet++, self->outlet_count--) {
+        if (self->is_offloaded && self->is_offloaded(self->datapath, outlet->number - GATE_OUTLETS)) {
+            Outlet gate = *outlet;
+            *outlet = self->outlets[kept];
+            self->outlets[kept++] = gate;
+            continue;
+        }
         PyObject *records = bytes_of(&outlet->records), *origins = bytes_of(&outlet->origins);
         add_to(&taken, Py_BuildValue("LNN", outlet->number, records, origins));
         outlet->excess_bytes = 0;
     }
+    self->outlet_count = kept;
     return taken;
 }
 
@@ -122,15 +128,15 @@ static PyObject *loop_remove(Loop *self, PyObject *key) {
 }
 
 static PyObject *loop_add(Loop *self, PyObject *arguments) {
-    Rule head = {.large_bytes = LARGEST_PACKET_BYTES, .ordered_group = -1};
+    Rule head = {.holder = NO_TAG, .large_bytes = LARGEST_PACKET_BYTES, .ordered_group = -1};
     PyObject *machine;
     const char *numbers, *exits;
     Py_ssize_t numbers_bytes, exits_bytes;
     int may_defer = false, sheds_excess = false;
     if (!loop_is_ours(self) ||
-        !PyArg_ParseTuple(arguments, "LLy#y#OLLL|ppL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
+        !PyArg_ParseTuple(arguments, "LLy#y#OLLL|ppLL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
                           &exits_bytes, &machine, &head.in_port, &head.too_big.outlet, &head.too_big.most_bytes,
-                          &may_defer, &sheds_excess, &head.large_bytes))
+                          &may_defer, &sheds_excess, &head.large_bytes, &head.holder))
         return NULL;
     if (machine != Py_None && !Py_IS_TYPE(machine, &MachineType))
         return PyErr_Format(PyExc_TypeError, "the native loop can run only a native machine");
@@ -254,6 +260,7 @@ static void loop_dealloc(Loop *self) {
     release(&self->mark_tables);
     release(&self->markers);
     release(&self->marked);
+    release(&self->ran);
     free(self->outlets);
     Py_TYPE(self)->tp_free(self);
 }

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from tasuki.forwarding.entries import Register
+from tasuki.forwarding.fast_path import SteadyCopy
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import Order, Update
@@ -51,6 +52,9 @@ class Copy:
         since, self.stamp = self.stamp, stamp
         self._remember(orders)
         return self._update(since, self.cells.take_changes(), orders)
+
+    def for_fast_path(self) -> SteadyCopy:
+        return SteadyCopy(self.id, self.cells, self._marks.table(self.id), self.recovered_in)
 
     def whole(self) -> Update:
         return self._update(None, self.cells.snapshot(), tuple(self._orders.items()))

@@ -10,14 +10,16 @@ from dataclasses import dataclass, field, replace
 import msgspec
 
 from tasuki.forwarding.entries import Arbiter, Export, Import, Purpose, Run
+from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.machine.custody.copies import Cells, Copies
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.holder import Holder, Role
+from tasuki.forwarding.machine.custody.offload import Offload
 from tasuki.forwarding.machine.custody.relays import Address, Relay, Voter
 from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, Grant, Order, Receipt, Status, StreamMessage
+from tasuki.forwarding.messages import Broken, Grant, Order, Receipt, Status, StreamMessage, Writes
 from tasuki.forwarding.node import Phase, Progress
 from tasuki.forwarding.terms import RESTORED, Holding, Vote
 
@@ -34,7 +36,8 @@ class _Share:
 
 
 class Custody:
-    def __init__(self, traffic: Traffic, copies: Copies) -> None:
+    def __init__(self, traffic: Traffic, copies: Copies, fast_path: FastPath | None) -> None:
+        self.offload = Offload(traffic, fast_path)
         self._stirred: dict[Vertex, None] = {}
         self._has_news = False
         self._copies = copies
@@ -51,6 +54,7 @@ class Custody:
     # Generations
 
     def add(self, generation: Generation) -> None:
+        self.offload.reclaim(generation.routes.deployment)
         share, runs = _Share(generation), dict[str, list[Vertex]]()
         for vertex in generation.vertices:
             if vertex.entry.watched:
@@ -101,13 +105,15 @@ class Custody:
             copy.standings[share.generation.number] = holder.standing
         share.holder_of.update((copy.id, holder) for copy in copies)
         for run in runs:
-            run.gate, run.duty = holder.gate, Duty.HOLD
+            run.holder, run.gate, run.duty = holder.number, holder.gate, Duty.HOLD
 
     def cells_of(self, run: Vertex) -> dict[str, Cells]:
         """Return the cells that an entry runs on, by the name of their array."""
         return {register.name: self._copies.by_id[register.id].cells for register in run.registers}
 
     def remove(self, generation: Generation) -> None:
+        """Its holders must have been reclaimed, and their packets accounted for."""
+        self.offload.reclaim_relays(generation.number)
         if share := self._shares.pop(generation.number, None):
             for holder in share.holders:
                 holder.resign()
@@ -133,9 +139,14 @@ class Custody:
         """Take in all that the loop has done: its output, its counts, and its writes to registers."""
         self._traffic.sort_output()
         ran = self._traffic.collect_counts()
+        for run in ran:
+            if run.gate and run.digests:  # Only a lot that is made here can withhold digests.
+                self.offload.reclaim(run.generation.routes.deployment)
         waiting = (gate.runs[0] for gate in self._traffic.busy_gates if gate.unstamped)
-        for holder in dict.fromkeys(self._holder_of(run) for run in (*ran, *waiting) if run.registers):
-            holder.publish()
+        holders = dict.fromkeys(self._holder_of(run) for run in (*ran, *waiting) if run.registers)
+        for holder in holders | self.offload.take_unpublished():
+            if not holder.is_offloaded:
+                holder.publish()
         for run in ran:
             for kind in run.digests:
                 kind.take_new(withhold=False)
@@ -157,8 +168,11 @@ class Custody:
             vote = station.vote if isinstance(station, Voter) else None
             station.take(message)
             self._has_news |= isinstance(station, Voter) and station.vote is not vote
+            if isinstance(message, Writes | Receipt) and not isinstance(station, Voter):
+                self.offload.offload_relay(station, goes_back=message.goes_back)
 
     def _receive_at_end(self, share: _Share, end: End, message: StreamMessage) -> None:
+        self.offload.reclaim(share.generation.routes.deployment)
         holder = _holder_at(share, end)
         is_steady = False
         if end.is_broken and not isinstance(message, Broken | Grant):
@@ -177,7 +191,9 @@ class Custody:
         else:
             self.account()
             is_steady = end.take_writes(message) and holder is not None and self._follows_steadily(holder)
-        if not is_steady:
+        if is_steady and holder:
+            self.offload.note_steady_step(holder)
+        else:
             self.review(share.generation)
 
     def _take_receipt(self, holder: Holder, receipt: Receipt) -> bool:
@@ -190,9 +206,12 @@ class Custody:
     def _follows_steadily(self, holder: Holder) -> bool:
         """Send a receipt for writes that can change no role here, and say whether these were such."""
         own, number = holder.stamp, holder.generation.number
-        is_the_only_user = all(len(copy.generations) == 1 for copy in holder.copies)
         is_steady = holder.role is Role.FOLLOWING and own.term == (number, holder.standing.round)
-        if is_steady and is_the_only_user and not any(run.held or run.gated_packets for run in holder.runs):
+        if (
+            is_steady
+            and holder.is_the_only_user
+            and not any(run.held or run.gated_packets for run in holder.runs)
+        ):
             holder.send_receipt()
             return True
         return False
@@ -203,6 +222,7 @@ class Custody:
                 continue
             for (sender, tag, goes_back), station in share.stations.items():
                 if sender == neighbour and isinstance(station, Relay):
+                    self.offload.reclaim_relays(number)
                     station.lose(Broken(tag, number, goes_back))
                 elif sender == neighbour and isinstance(station, End):
                     self._receive_at_end(share, station, Broken(tag, number, goes_back))
@@ -242,8 +262,9 @@ class Custody:
 
     def _review_all(self) -> None:
         while self._to_review:
-            self.account()
             deployment, _ = self._to_review.popitem()
+            self.offload.reclaim(deployment)
+            self.account()
             shares = [each for _, each in sorted(self._shares.items())]
             shares = [each for each in shares if each.generation.routes.deployment == deployment]
             holders = [holder for share in shares for holder in share.holders]
@@ -300,6 +321,7 @@ class Custody:
         if not vertex.registers or (share := self._shares.get(vertex.generation.number)) is None:
             return True
         if isinstance(run := vertex.entry.action, Run):
+            self.offload.reclaim(vertex.generation.routes.deployment)
             self.account()
             if vertex.generation.superseded:
                 return vertex.gate not in self._traffic.busy_gates
@@ -358,6 +380,7 @@ class Custody:
         on_outcome: Callable[[bool], None] | None = None,
     ) -> None:
         """Pass on, as a packet's, what a controller has just read or written where a holder is `serving`."""
+        self.offload.reclaim_register(register_id)
         self.account()
         if holder := self.serving(register_id, generation):
             holder.publish(orders, on_outcome)

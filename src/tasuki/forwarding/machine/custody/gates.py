@@ -10,7 +10,9 @@ The ticks here decide only how many packets that costs: while receipts are overd
 
 from collections.abc import Callable
 
+from tasuki.forwarding.fast_path import Reclaimed
 from tasuki.forwarding.machine.generation import Gate, Lot, Vertex
+from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.terms import Stamp
 
@@ -21,7 +23,7 @@ _MOST_LAG_TICKS = 60
 _LEAST_LAG_TICKS = 2
 # Once the writes that await a receipt would take their slowest link so long, excess is shed unrun. Its own
 # writes would hold up the receipts for all other packets.
-_LONGEST_BACKLOG_S = 0.05
+LONGEST_BACKLOG_S = 0.05
 
 
 class Gates:
@@ -30,6 +32,7 @@ class Gates:
     def __init__(self, traffic: Traffic, stirred: dict[Vertex, None]) -> None:
         self._traffic = traffic
         self._stirred = stirred
+        self.take_unstamped = traffic.take_unstamped
         self._lagging: dict[Gate, None] = {}
 
     @property
@@ -57,8 +60,21 @@ class Gates:
             return
         while gate.lots and gate.lots[0].stamp.term == receipt.term and gate.lots[0].stamp <= receipt:
             self._end(lot := gate.lots.popleft(), is_safe=True)
-            if lot.ticks > max(gate.lag_ticks, _LEAST_LAG_TICKS - 1):
-                gate.lag_ticks, self._lagging[gate] = min(lot.ticks, _MOST_LAG_TICKS), None
+            self._note_lag(gate, lot.ticks)
+        self._review(gate)
+
+    def _note_lag(self, gate: Gate, ticks: int) -> None:
+        if ticks > max(gate.lag_ticks, _LEAST_LAG_TICKS - 1):
+            gate.lag_ticks, self._lagging[gate] = min(ticks, _MOST_LAG_TICKS), None
+
+    def restore(self, gate: Gate, reclaimed: Reclaimed) -> None:
+        """Give a gate the lots that a datapath has made."""
+        for updates, records, origins, ticks in reclaimed.exports:
+            pieces = self._traffic.keep_at_gate(Batch(records, origins))
+            size_bytes = sum(len(each.cells) for each in updates)
+            gate.lots.append(Lot(updates[0].stamp, pieces, (), size_bytes, None, ticks))
+            self._traffic.busy_gates[gate] = None
+        self._note_lag(gate, reclaimed.lag_ticks)
         self._review(gate)
 
     def empty(self, gate: Gate, *, is_safe: bool) -> None:
@@ -108,7 +124,7 @@ class Gates:
         for run in gate.runs:
             if run.is_open and not (run.has_input or run.gated_packets):
                 self._stirred[run] = None
-        is_slow = sum(lot.exported_bytes for lot in gate.lots) > gate.bytes_per_s * _LONGEST_BACKLOG_S
+        is_slow = sum(lot.exported_bytes for lot in gate.lots) > gate.bytes_per_s * LONGEST_BACKLOG_S
         if is_slow != gate.is_slow:
             gate.is_slow = is_slow
             self._set_rules(gate)

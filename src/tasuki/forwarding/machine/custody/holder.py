@@ -17,7 +17,10 @@ needs no vote, so both its holders may run for a while.
 import enum
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import cast
 
+from tasuki.forwarding.entries import Run
+from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
 from tasuki.forwarding.machine.custody.copies import Copy
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
@@ -70,8 +73,9 @@ class Holder:
     ) -> None:
         self.generation, self.is_owner = generation, is_owner
         self.copies, self.runs, self.ends, self.sources = copies, runs, ends, sources
+        self.number = (runs[0] if runs else ends[0].vertex).tag
         self.role = Role.WAITING
-        self.has_base = False
+        self.has_base = self.is_offloaded = False
         self.vote = Vote()
         self.receipt = UNUSED
         self.bytes_per_s = math.inf  # Of the slowest link to the other holder, by the last receipt.
@@ -96,6 +100,11 @@ class Holder:
     @property
     def is_running(self) -> bool:
         return self.role in (Role.RUNNING, Role.ALONE)
+
+    @property
+    def is_the_only_user(self) -> bool:
+        """Whether no other generation on this node names its registers."""
+        return all(len(copy.generations) == 1 for copy in self.copies)
 
     @property
     def awaits_first_receipt(self) -> bool:
@@ -254,6 +263,8 @@ class Holder:
 
     def review(self) -> None:
         """Make each move that is due."""
+        if self.is_offloaded:
+            raise RuntimeError("A holder must be reclaimed from the fast path before it is reviewed.")
         if self.role is not Role.OVER:
             self._follow_other_writers()
             self._follow_routes()
@@ -411,3 +422,55 @@ class Holder:
             self._unreceipted.pop(0)
         if self.gate:
             self._gates.let_out(self.gate, stamp)
+
+    # The fast path: see `offload.py`
+
+    @property
+    def _is_steady(self) -> bool:
+        """Whether it awaits nothing, and more writes and receipts could change nothing but its serial."""
+        generation, is_running = self.generation, self.role is Role.RUNNING
+        last = self._written if is_running else self._receipted
+        return (
+            self.role in (Role.RUNNING, Role.FOLLOWING)
+            and self.is_the_only_user
+            and not (generation.superseded or generation.loading)
+            and not (self._unreceipted or (self.gate and self.gate.lots))
+            and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
+            and (is_running or not any(run.held or run.gated_packets for run in self.runs))
+            and last.term == (generation.number, self._round)
+            and all(copy.stamp == last for copy in self.copies)
+        )
+
+    def hand_to_fast_path(self) -> SteadyHolder | None:
+        """Give up the packets at its gate and describe itself, or return None if it is not steady."""
+        if (end := self.end_in_use) is None or not self._is_steady:
+            return None
+        self.is_offloaded = True
+        records, origins = self._gates.take_unstamped(self.gate) if self.gate else (b"", b"")
+        return SteadyHolder(
+            number=self.number,
+            way=end.way(goes_back=end.goes_back),
+            goes_back=end.goes_back,
+            is_running=self.is_running,
+            stamp=self.stamp,
+            copies=[copy.for_fast_path() for copy in self.copies],
+            records=records,
+            origins=origins,
+            bytes_per_s=min(self.bytes_per_s, end.bytes_per_s),
+        )
+
+    def take_from_fast_path(self, reclaimed: Reclaimed) -> None:
+        """Become just as it would be had it taken the fast path's steps itself."""
+        before, self.is_offloaded = self.stamp, False
+        for copy in self.copies:
+            copy.stamp = before._replace(serial=reclaimed.serial)
+        if self.is_running:
+            self._written, self.bytes_per_s = self.stamp, reclaimed.bytes_per_s
+            self.receipt = before._replace(serial=reclaimed.serial - len(reclaimed.exports))
+            self._unreceipted = [list(export.updates) for export in reclaimed.exports]
+            if self.gate:
+                self.gate.bytes_per_s = reclaimed.bytes_per_s
+                self._gates.restore(self.gate, reclaimed)
+        elif self.stamp != before and (end := self.end_in_use):
+            self._receipted = self.stamp
+            end.offered.update(dict.fromkeys(end.offered, self.stamp))

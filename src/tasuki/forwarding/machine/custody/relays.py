@@ -9,6 +9,7 @@ stream, which ask again until they hear from each other. A node that has lost th
 
 from msgspec.structs import replace
 
+from tasuki.forwarding.fast_path import Way
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Broken, Grant, Status, StreamMessage
@@ -34,6 +35,10 @@ class Station:
 
     def addresses(self) -> list[Address]:
         return [(neighbour, tag, not goes_back) for goes_back, (neighbour, tag) in self._ways.items()]
+
+    def way(self, *, goes_back: bool) -> Way:
+        neighbour, tag = self._ways[goes_back]
+        return Way(self._traffic.links.numbers[neighbour], tag)
 
     def send(self, message: StreamMessage) -> None:
         neighbour, tag = self._ways[message.goes_back]

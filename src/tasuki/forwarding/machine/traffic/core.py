@@ -17,17 +17,17 @@ from tasuki.forwarding.machine.traffic.ports import Ports
 from tasuki.forwarding.machine.traffic.rules import (
     BACKLOG_OUTLET,
     HOST_OUTLETS,
-    NO_ROUTE_OUTLET,
     OWN_OUTLETS,
     Rules,
 )
 from tasuki.forwarding.machine.traffic.samples import Samples
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
-    GATE_OUTLET,
+    GATE_OUTLETS,
     GROWN_OUTLET,
     LARGEST_PIECE_BYTES,
     MAY_GROW_OUTLET,
+    NO_ROUTE_OUTLET,
     SAMPLES_OUTLET,
     STRAYS_OUTLET,
     Loop,
@@ -99,7 +99,7 @@ class Traffic:
                 self.links.send_packets(self.links.neighbours[outlet], batch)
             elif outlet < HOST_OUTLETS:
                 self._keep(self.vertices[outlet - OWN_OUTLETS], batch)
-            elif outlet < NO_ROUTE_OUTLET:
+            elif outlet < BACKLOG_OUTLET:
                 self.for_hosts.append(self._delivery(outlet, batch))
             elif outlet == NO_ROUTE_OUTLET:
                 for place, pieces in by_place(batch.pieces(self.loop), self.vertices).items():
@@ -115,7 +115,7 @@ class Traffic:
                 self._note_large_frames(outlet, batch)
             elif outlet == DEFERRED_OUTLET:
                 self.holds.defer(batch, self.vertices)
-            elif outlet == GATE_OUTLET:
+            elif outlet >= GATE_OUTLETS:
                 self._reach_gate(batch)
 
     def _keep(self, vertex: Vertex, batch: Batch) -> None:
@@ -158,20 +158,39 @@ class Traffic:
     # Gates
 
     def _reach_gate(self, batch: Batch) -> None:
-        for piece in batch.pieces(self.loop, LARGEST_PIECE_BYTES):
-            if (vertex := self.vertices.get(piece.place[0])) and vertex.gate:
-                vertex.gate.unstamped.append(piece)
-                self.busy_gates[vertex.gate] = None
-                vertex.gated_packets += piece.packets
-                self.holds.note(vertex, len(piece.records))
+        for piece in self.keep_at_gate(batch):
+            if gate := self.vertices[piece.place[0]].gate:
+                gate.unstamped.append(piece)
+                self.busy_gates[gate] = None
+
+    def keep_at_gate(self, batch: Batch) -> list[Batch]:
+        """Returns a batch's pieces, which count as waiting at their entries until they are let go."""
+        pieces = [
+            each for each in batch.pieces(self.loop, LARGEST_PIECE_BYTES) if each.place[0] in self.vertices
+        ]
+        for piece in pieces:
+            self._count_at_gate(piece, 1)
+        return pieces
+
+    def take_unstamped(self, gate: Gate) -> Batch:
+        """Empties a gate that has no lots, for a datapath that is to keep it."""
+        pieces, gate.unstamped = gate.unstamped, []
+        self.busy_gates.pop(gate, None)
+        for piece in pieces:
+            self._count_at_gate(piece, -1)
+        return Batch(b"".join(each.records for each in pieces), b"".join(each.origins for each in pieces))
+
+    def _count_at_gate(self, piece: Batch, sign: int) -> None:
+        vertex = self.vertices[piece.place[0]]
+        vertex.gated_packets += sign * piece.packets
+        self.holds.note(vertex, sign * len(piece.records))
 
     def leave_gate(self, pieces: Iterable[Batch], *, is_safe: bool) -> None:
         """Sends on packets that have waited for a receipt, or else drops them."""
         for piece in pieces:
             tag, group = piece.place
             vertex = self.vertices[tag]
-            vertex.gated_packets -= piece.packets
-            self.holds.note(vertex, -len(piece.records))
+            self._count_at_gate(piece, -1)
             if not is_safe:
                 self.books.count_out(tag, "switch_failure", piece.packets)
             elif (kept := self._without_excess(vertex, group, piece)).packets:

@@ -9,9 +9,10 @@ from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.marks import NO_GROUP, Ordering, copy_bits
 from tasuki.forwarding.packets import (
-    GATE_OUTLET,
+    GATE_OUTLETS,
     LARGEST_PACKET_BYTES,
     MOST_EXCESS_S,
+    NO_ROUTE_OUTLET,
     RELEASED,
     TAGS,
     Exit,
@@ -25,8 +26,7 @@ OWN_OUTLETS = TAGS
 """Outlets below this are links. The one at `OWN_OUTLETS + tag` keeps an entry's packets on this node."""
 HOST_OUTLETS = OWN_OUTLETS + TAGS
 """The one at `HOST_OUTLETS + tag` takes a `Deliver` entry's packets out of the fabric."""
-NO_ROUTE_OUTLET = HOST_OUTLETS + TAGS
-BACKLOG_OUTLET = NO_ROUTE_OUTLET + 1
+BACKLOG_OUTLET = HOST_OUTLETS + TAGS
 
 
 class Rules:
@@ -99,6 +99,7 @@ class Rules:
             sheds_excess=vertex.deferred_s > MOST_EXCESS_S or bool(vertex.gate and vertex.gate.is_slow),
             large_bytes=_large_bytes(vertex, run),
             ordering=ordering,
+            holder=vertex.holder,
         )
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
@@ -115,7 +116,8 @@ class Rules:
                 exits[group] = self.exit(vertex, group)
         if vertex.gate and not vertex.gate.is_open:
             return {
-                group: exit_ and Exit(GATE_OUTLET, vertex.tag, exit_.most_bytes, backup=exit_)
+                group: exit_
+                and Exit(GATE_OUTLETS + vertex.holder, vertex.tag, exit_.most_bytes, backup=exit_)
                 for group, exit_ in exits.items()
             }
         return exits

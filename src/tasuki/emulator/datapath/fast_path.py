@@ -1,0 +1,59 @@
+"""The native datapath as a machine's `FastPath`, and how often it exports a holder's writes."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from tasuki.emulator.datapath import frames
+from tasuki.emulator.engine import NativeDatapath
+from tasuki.forwarding import TICK_S
+from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder
+from tasuki.forwarding.machine.custody.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
+
+# To find a register's changes takes time with its size. This is ten times that.
+_REST_S_PER_CELL = 5e-10
+
+
+class Pacing(NamedTuple):
+    """A holder exports when packets wait and no receipt does, but rests between two exports.
+
+    It rests for longer, up to `longest_rest_s`, to keep stamps and marks within `overhead_share` of its
+    slowest link. The machine gets the holder back in time to shed excess, or to find its receipts overdue.
+    """
+
+    tick_s: float = TICK_S
+    least_rest_s: float = 0.0005
+    longest_rest_s: float = 0.01
+    overhead_share: float = 0.02
+    longest_backlog_s: float = LONGEST_BACKLOG_S
+    most_ticks: int = OVERDUE_TICKS - 1
+
+
+class NativeFastPath:
+    def __init__(self, datapath: NativeDatapath, pacing: Pacing) -> None:
+        self._datapath, self._pacing = datapath, pacing
+        self.add_relay, self.remove_relays = datapath.add_relay, datapath.remove_relays
+
+    def offload(self, holder: SteadyHolder, /) -> None:
+        copies = [
+            (msgspec.msgpack.encode(each.register), each.cells.for_the_datapath(), *each[2:])
+            for each in holder.copies
+        ]
+        search_s = sum(each.cells.size for each in holder.copies) * _REST_S_PER_CELL
+        self._datapath.offload_holder(
+            holder.number,
+            holder.way,
+            holder.goes_back,
+            holder.is_running,
+            holder.stamp,
+            copies,
+            holder.records,
+            holder.origins,
+            holder.bytes_per_s,
+            self._pacing._replace(least_rest_s=max(self._pacing.least_rest_s, search_s)),
+        )
+
+    def reclaim(self, number: int, /) -> Reclaimed:
+        serial, has_run, lots, lag_ticks, bytes_per_s = self._datapath.reclaim_holder(number)
+        exports = [AwaitedExport(frames.decode_updates(lot[0]), *lot[1:]) for lot in lots]
+        return Reclaimed(serial, has_run, exports, lag_ticks, bytes_per_s)

@@ -1,0 +1,278 @@
+/* A holder in its steady state. It does what `Holder`, `Copy` and `Gates` of tasuki.forwarding.machine.custody do.
+ *
+ * No message is parsed. A holder knows the usual next message but for its cells and marks, so it builds that
+ * message and compares. Anything else goes to Python.
+ */
+#include "streams.h"
+
+/* MessagePack, in the shortest forms, as Python writes it. */
+
+enum { ARRAY = 0x90, BYTES = 0xC4, DOUBLE = 0xCB, NUMBER = 0xCC, LONG_ARRAY = 0xDC };
+
+/* Of the kinds from `first_kind` on, each has twice as many bytes for the number as the one before. */
+static void pack_sized(Buffer *out, u8 first_kind, size_t size, u64 number) {
+    for (; size < sizeof number && number >> 8 * size; size *= 2)
+        first_kind++;
+    append(out, &first_kind, 1);
+    append(out, (u8 *)&(u64){htobe64(number)} + sizeof number - size, size);
+}
+
+static void pack_byte(Buffer *out, u8 byte) {
+    append(out, &byte, 1);
+}
+
+static void pack_number(Buffer *out, u64 number) {
+    number < 0x80 ? pack_byte(out, number) : pack_sized(out, NUMBER, 1, number);
+}
+
+static void pack_array(Buffer *out, size_t count) {
+    count < 16 ? pack_byte(out, ARRAY + count) : pack_sized(out, LONG_ARRAY, 2, count);
+}
+
+static void pack_bytes(Buffer *out, Buffer bytes) {
+    pack_sized(out, BYTES, 1, bytes.used);
+    append(out, bytes.bytes, bytes.used);
+}
+
+static bool unpack_bytes(Frame *rest, Frame *bytes) {
+    if (!rest->length || rest->bytes[0] < BYTES || rest->bytes[0] > BYTES + 2)
+        return false;
+    size_t start = 1 + (1 << (rest->bytes[0] - BYTES)), length = 0;
+    for (size_t at = 1; at < Py_MIN(start, rest->length); at++)
+        length = length << 8 | rest->bytes[at];
+    if (start + length > rest->length)
+        return false;
+    *bytes = slice(*rest, start, length);
+    *rest = from(*rest, start + length);
+    return true;
+}
+
+/* Passes over the expected bytes if they come next, and empties their buffer. */
+static bool skip(Frame *rest, Buffer *expected) {
+    size_t length = expected->used;
+    expected->used = 0;
+    if (length > rest->length || memcmp(rest->bytes, expected->bytes, length))
+        return false;
+    *rest = from(*rest, length);
+    return true;
+}
+
+/* Messages */
+
+static void pack_stamp(Buffer *out, Holder *holder, u64 serial) {
+    pack_array(out, 3);
+    pack_number(out, holder->generation);
+    pack_number(out, holder->round);
+    pack_number(out, serial);
+}
+
+/* An `Update` up to its cells, for the serial after the holder's. */
+static void pack_update_head(Buffer *out, Holder *holder, Copy *copy) {
+    pack_array(out, 7);
+    append(out, copy->name.buf, copy->name.len);
+    pack_stamp(out, holder, holder->serial);
+    pack_stamp(out, holder, holder->serial + 1);
+}
+
+/* A `Receipt` up to its speed. */
+static void pack_receipt_head(Buffer *out, Holder *holder, u64 serial) {
+    pack_array(out, 2);
+    pack_stamp(out, holder, serial);
+    pack_byte(out, DOUBLE);
+}
+
+static void send_to_partner(Datapath *self, Holder *holder, Buffer message) {
+    StreamHead head = {holder->tag, holder->generation, holder->goes_back, .is_receipt = !holder->is_running};
+    send_on_stream(self, find_link(self, holder->link), head, contents(message));
+}
+
+/* The holder that follows */
+
+/* Reads all updates, and says whether they are the usual next ones. Only if it `applies` them does it change any. */
+static bool read_updates(Datapath *self, Holder *holder, Frame rest, bool applies) {
+    Buffer *expected = &holder->scratch;
+    expected->used = 0;
+    pack_array(expected, holder->copies.used / sizeof(Copy));
+    FOR_EACH(Copy, copy, holder->copies) {
+        Frame cells, marks;
+        i64 lag_us = 0;
+        pack_update_head(expected, holder, copy);
+        if (!skip(&rest, expected) || !unpack_bytes(&rest, &cells))
+            return false;
+        pack_array(expected, 0); /* no orders */
+        if (!skip(&rest, expected) || !unpack_bytes(&rest, &marks))
+            return false;
+        pack_number(expected, copy->recovered_in);
+        if (copy->time_position >= 0)
+            lag_us = take_boot_time(&copy->cells, &cells);
+        if (applies) {
+            store_records(&copy->cells, cells, CLEAN);
+            shift_times(&copy->cells, cells, copy->time_position, lag_us);
+            merge_marks(mark_table(self->loop, copy->mark_table), marks);
+        } else if (!records_fit(&copy->cells, cells))
+            return false;
+    }
+    return skip(&rest, expected) && !rest.length;
+}
+
+bool take_writes(Datapath *self, Holder *holder, Frame updates) {
+    if (!may_send_on_stream(self, find_link(self, holder->link), true) || !read_updates(self, holder, updates, false))
+        return false;
+    read_updates(self, holder, updates, true);
+    pack_receipt_head(&holder->scratch, holder, ++holder->serial);
+    append_speed(&holder->scratch, INFINITY);
+    send_to_partner(self, holder, holder->scratch);
+    return true;
+}
+
+/* The holder that runs packets */
+
+static Outlet *gate_of(Datapath *self, Holder *holder) {
+    return loop_find_outlet(self->loop, GATE_OUTLETS + holder->number);
+}
+
+static void stall(Datapath *self, Holder *holder) {
+    holder->is_stalled = true;
+    upcall(self, UNSTEADY, holder->number, (Frame){0});
+}
+
+/* Returns the size of the changed cells. */
+static size_t pack_update(Datapath *self, Holder *holder, Copy *copy, Buffer *out) {
+    Buffer *cells = &holder->scratch;
+    u64 *changed = copy->changed.buf;
+    cells->used = 0;
+    if (*changed)
+        collect_records(&copy->cells, DIRTY, CLEAN, cells);
+    *changed = 0;
+    if (cells->used && copy->time_position >= 0)
+        append_boot_time(cells);
+    pack_update_head(out, holder, copy);
+    pack_bytes(out, *cells);
+    pack_array(out, 0); /* no orders */
+    pack_bytes(out, *mark_table(self->loop, copy->mark_table));
+    pack_number(out, copy->recovered_in);
+    return cells->used;
+}
+
+static void swap(Buffer *one, Buffer *other) {
+    Buffer kept = *one;
+    *one = *other;
+    *other = kept;
+}
+
+/* Moves the packets at the gate into a new lot, which has no updates yet. */
+static Lot *add_lot(Datapath *self, Holder *holder) {
+    if (holder->lot_count == holder->lots.used / sizeof(Lot))
+        append(&holder->lots, &(Lot){0}, sizeof(Lot));
+    Lot *lot = (Lot *)holder->lots.bytes + holder->lot_count++;
+    lot->updates.used = lot->records.used = lot->origins.used = lot->cell_bytes = lot->ticks = 0;
+    Outlet *gate = gate_of(self, holder);
+    if (gate) {
+        swap(&lot->records, &gate->records);
+        swap(&lot->origins, &gate->origins);
+        loop_clear_outlet(self->loop, gate);
+    }
+    return lot;
+}
+
+static void export(Datapath *self, Holder *holder) {
+    if (!may_send_on_stream(self, find_link(self, holder->link), false))
+        return stall(self, holder);
+    Lot *lot = add_lot(self, holder);
+    pack_array(&lot->updates, holder->copies.used / sizeof(Copy));
+    FOR_EACH(Copy, copy, holder->copies)
+        lot->cell_bytes += pack_update(self, holder, copy, &lot->updates);
+    holder->serial++;
+    holder->has_run = false;
+    send_to_partner(self, holder, lot->updates);
+
+    Pacing pacing = holder->pacing;
+    double overhead_s = (lot->updates.used - lot->cell_bytes) / (pacing.overhead_share * holder->bytes_per_s);
+    holder->rests_until = self->now + fmax(pacing.least_rest_s, fmin(overhead_s, pacing.longest_rest_s));
+    size_t backlog_bytes = 0;
+    for (Lot *each = (Lot *)holder->lots.bytes; each <= lot; each++)
+        backlog_bytes += each->cell_bytes;
+    if (backlog_bytes > holder->bytes_per_s * pacing.longest_backlog_s)
+        stall(self, holder);
+}
+
+bool take_receipt(Datapath *self, Holder *holder, Frame receipt) {
+    holder->scratch.used = 0;
+    pack_receipt_head(&holder->scratch, holder, holder->serial - holder->lot_count + 1);
+    if (!holder->lot_count || !skip(&receipt, &holder->scratch) || receipt.length != SPEED_BYTES)
+        return false;
+    holder->bytes_per_s = speed_after(find_link(self, holder->link), receipt);
+    Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];
+    memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
+    lots[holder->lot_count] = oldest;
+    holder->lag_ticks = Py_MAX(holder->lag_ticks, oldest.ticks);
+    loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
+    self->activity |= MOVED;
+    return true;
+}
+
+void release_lots(Holder *holder, size_t first) {
+    FOR_EACH(Lot, lot, holder->lots)
+        if ((size_t)INDEX_IN(holder->lots, lot) >= first) {
+            release(&lot->updates);
+            release(&lot->records);
+            release(&lot->origins);
+        }
+    release(&holder->scratch);
+}
+
+/* All holders */
+
+/* Packets at the gate are exported for once no receipt is awaited. Any other write waits for the next tick. */
+static double export_at(Datapath *self, Holder *holder) {
+    return holder->has_run && !holder->lot_count && gate_of(self, holder) ? holder->rests_until : INFINITY;
+}
+
+static void tick(Datapath *self, Holder *holder) {
+    Lot *lots = (Lot *)holder->lots.bytes;
+    for (size_t i = 0; i < holder->lot_count; i++)
+        lots[i].ticks++;
+    holder->lag_ticks -= holder->lag_ticks > 0;
+    holder->tick_at = holder->has_run || holder->lot_count || holder->lag_ticks ? self->now + holder->pacing.tick_s : 0;
+    if (holder->lot_count && lots[0].ticks >= holder->pacing.most_ticks)
+        stall(self, holder);
+    else if (holder->has_run)
+        export(self, holder);
+}
+
+void note_runs(Datapath *self) {
+    FOR_EACH(i64, number, self->loop->ran) {
+        Holder *holder = find_holder(self, *number);
+        if (!holder || !holder->is_running) {
+            self->activity |= SEGMENT_RAN;
+            continue;
+        }
+        holder->has_run = true;
+        if (!holder->tick_at)
+            holder->tick_at = self->now + holder->pacing.tick_s;
+    }
+    self->loop->ran.used = 0;
+}
+
+void serve_holders(Datapath *self) {
+    note_runs(self);
+    FOR_EACH(Holder, holder, self->holders) {
+        if (!holder->is_stalled && holder->tick_at && holder->tick_at <= self->now)
+            tick(self, holder);
+        if (!holder->is_stalled && export_at(self, holder) <= self->now)
+            export(self, holder);
+    }
+}
+
+double holders_due_at(Datapath *self) {
+    double at = INFINITY;
+    FOR_EACH(Holder, holder, self->holders)
+        if (!holder->is_stalled && holder->tick_at)
+            at = fmin(at, fmin(holder->tick_at, export_at(self, holder)));
+    return at;
+}
+
+void shrink_holders(Datapath *self) {
+    FOR_EACH(Holder, holder, self->holders)
+        release_lots(holder, holder->lot_count);
+}

@@ -1,0 +1,101 @@
+/* How Python offloads relays and holders, and reclaims them. ../_native.pyi describes it. */
+#include "streams.h"
+
+static void remove_item(Buffer *items, void *item, size_t size) {
+    items->used -= size;
+    memmove(item, items->bytes + items->used, size);
+}
+
+PyObject *add_relay(Datapath *self, PyObject *arguments) {
+    Relay relay;
+    PARSE("Kp(HH)(HH)", &relay.generation, &relay.goes_back, &relay.link, &relay.tag, &relay.next_link,
+          &relay.next_tag);
+    append(&self->relays, &relay, sizeof relay);
+    Py_RETURN_NONE;
+}
+
+PyObject *remove_relays(Datapath *self, PyObject *arguments) {
+    u64 generation;
+    PARSE("K", &generation);
+    Relay *relays = (Relay *)self->relays.bytes;
+    for (size_t i = self->relays.used / sizeof(Relay); i--;)
+        if (relays[i].generation == generation)
+            remove_item(&self->relays, relays + i, sizeof(Relay));
+    Py_RETURN_NONE;
+}
+
+static void free_holder(Holder *holder) {
+    FOR_EACH(Copy, copy, holder->copies) {
+        PyBuffer_Release(&copy->name);
+        PyBuffer_Release(&copy->changed);
+        release_cells(&copy->cells);
+    }
+    release_lots(holder, 0);
+    release(&holder->copies);
+    release(&holder->lots);
+}
+
+static bool add_copy(Holder *holder, PyObject *fields) {
+    Copy copy;
+    if (!PyArg_Parse(fields, "(y*(w*w*w*IL)LK)", &copy.name, &copy.cells.values, &copy.cells.marks, &copy.changed,
+                     &copy.cells.value_bytes, &copy.time_position, &copy.mark_table, &copy.recovered_in))
+        return false;
+    measure_cells(&copy.cells);
+    append(&holder->copies, &copy, sizeof copy);
+    if (copy.changed.len != sizeof(u64) || (uintptr_t)copy.changed.buf % sizeof(u64))
+        return PyErr_Format(PyExc_ValueError, "the flag for changes must be one aligned word");
+    if (copy.time_position >= 0 && !has_time_at(&copy.cells, copy.time_position))
+        return PyErr_Format(PyExc_ValueError, "a bucket's time must lie inside its cell");
+    return true;
+}
+
+PyObject *offload_holder(Datapath *self, PyObject *arguments) {
+    Holder holder = {0};
+    Pacing *pacing = &holder.pacing;
+    PyObject *copies;
+    Frame records, origins;
+    PARSE("L(HH)pp(KKK)O!y#y#d(dddddI)", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
+          &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
+          &records.bytes, &records.length, &origins.bytes, &origins.length, &holder.bytes_per_s, &pacing->tick_s,
+          &pacing->least_rest_s, &pacing->longest_rest_s, &pacing->overhead_share, &pacing->longest_backlog_s,
+          &pacing->most_ticks);
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(copies); i++)
+        if (!add_copy(&holder, PyList_GET_ITEM(copies, i))) {
+            free_holder(&holder);
+            return NULL;
+        }
+    /* Python may not have counted the last runs yet, and one export too many does no harm. */
+    holder.has_run = holder.is_running;
+    holder.tick_at = holder.is_running ? self->now + pacing->tick_s : 0;
+    holder.rests_until = self->now;
+    append(&self->holders, &holder, sizeof holder);
+    loop_put_back(self->loop, GATE_OUTLETS + holder.number, records, origins);
+    Py_RETURN_NONE;
+}
+
+PyObject *reclaim_holder(Datapath *self, PyObject *arguments) {
+    i64 number;
+    PARSE("L", &number);
+    note_runs(self);
+    Holder *holder = find_holder(self, number);
+    if (!holder)
+        return PyErr_Format(PyExc_KeyError, "holder %lld is not offloaded", number);
+    PyObject *lots = PyList_New(0);
+    for (size_t i = 0; i < holder->lot_count; i++) {
+        Lot *lot = (Lot *)holder->lots.bytes + i;
+        add_to(&lots, Py_BuildValue("NNNI", bytes_of(&lot->updates), bytes_of(&lot->records), bytes_of(&lot->origins),
+                                    lot->ticks));
+    }
+    PyObject *state = Py_BuildValue("KNNId", holder->serial, PyBool_FromLong(holder->has_run), lots,
+                                    holder->lag_ticks, holder->bytes_per_s);
+    free_holder(holder);
+    remove_item(&self->holders, holder, sizeof *holder);
+    return state;
+}
+
+void free_streams(Datapath *self) {
+    FOR_EACH(Holder, holder, self->holders)
+        free_holder(holder);
+    release(&self->holders);
+    release(&self->relays);
+}

@@ -1,0 +1,74 @@
+"""What a node's machine asks of a datapath that serves steady registers. See `machine/custody/offload.py`."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple, Protocol
+
+from tasuki.forwarding.messages import Update
+from tasuki.forwarding.terms import Stamp
+
+
+class Way(NamedTuple):
+    """One edge of a stream, as a node sees it."""
+
+    link: int
+    tag: int
+
+
+class SteadyCopy(NamedTuple):
+    register: str
+    cells: Any
+    mark_table: int
+    recovered_in: int
+
+
+@dataclass(frozen=True, slots=True)
+class SteadyHolder:
+    """A holder that awaits no receipt. `records` and `origins` are the packets at its gate.
+
+    What it sends along its `way` `goes_back` or not. `bytes_per_s` is the speed of its stream's slowest link.
+    """
+
+    number: int
+    way: Way
+    goes_back: bool
+    is_running: bool
+    stamp: Stamp
+    copies: Sequence[SteadyCopy]
+    records: bytes
+    origins: bytes
+    bytes_per_s: float
+
+
+class AwaitedExport(NamedTuple):
+    """An export that has had no receipt for some `ticks`, and the packets that wait behind it."""
+
+    updates: Sequence[Update]
+    records: bytes
+    origins: bytes
+    ticks: int
+
+
+class Reclaimed(NamedTuple):
+    """`serial` is that of the last export that was made or applied. Packets may have run since: `has_run`."""
+
+    serial: int
+    has_run: bool
+    exports: Sequence[AwaitedExport]
+    lag_ticks: int
+    bytes_per_s: float
+
+
+class FastPath(Protocol):
+    """It gives the machine each `Writes` or `Receipt` that it cannot serve, and asks to be rid of a holder
+    whose receipts are late or whose link is short."""
+
+    def add_relay(self, generation: int, goes_back: bool, source: Way, onward: Way, /) -> None:
+        """Pass writes and receipts on, in one direction."""
+
+    def remove_relays(self, generation: int, /) -> None: ...
+
+    def offload(self, holder: SteadyHolder, /) -> None:
+        """Serve a holder. Until it is reclaimed, the packet loop does not give out its gate's outlet."""
+
+    def reclaim(self, number: int, /) -> Reclaimed: ...

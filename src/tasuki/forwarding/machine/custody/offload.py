@@ -1,0 +1,79 @@
+"""Leaves steady holders and relays to the datapath, and takes them back before anything is decided.
+
+A paired holder spends nearly all its life repeating one step. The running one exports its writes under the
+next serial, and lets a lot out on its receipt. The following one applies the next writes, and sends the
+receipt. Neither step changes a role, a term or a route, so neither needs a review.
+
+    **The machine reclaims a deployment's holders before it reads their stamps or changes any of them.**
+
+A reclaimed holder is just as it would be had the machine taken those steps itself. So every history with a
+`FastPath` is also a history without one, which is what the simulator and the model check.
+
+A holder or a relay is offloaded after the machine has seen it take a steady step, as a flow is cached after
+its first packet.
+"""
+
+from collections import defaultdict
+
+from tasuki.forwarding.fast_path import FastPath
+from tasuki.forwarding.machine.custody.holder import Holder
+from tasuki.forwarding.machine.custody.relays import Relay
+from tasuki.forwarding.machine.traffic import Traffic
+
+
+class Offload:
+    """With no `fast_path`, nothing is offloaded."""
+
+    def __init__(self, traffic: Traffic, fast_path: FastPath | None) -> None:
+        self._holders: dict[Holder, None] = {}
+        self._traffic, self._fast_path = traffic, fast_path
+        self._candidates: dict[Holder, None] = {}
+        self._unpublished: dict[Holder, None] = {}
+        self._relays: defaultdict[int, set[tuple[Relay, bool]]] = defaultdict(set)  # By generation.
+
+    def note_steady_step(self, holder: Holder) -> None:
+        if self._fast_path:
+            self._candidates[holder] = None
+
+    def offload_holders(self) -> None:
+        """The packet loop's outlets must be empty, and no review may be due."""
+        while self._fast_path and self._candidates:
+            holder, _ = self._candidates.popitem()
+            if steady := holder.hand_to_fast_path():
+                self._fast_path.offload(steady)
+                self._holders[holder] = None
+                self._unpublished.pop(holder, None)
+
+    def reclaim(self, deployment: str) -> None:
+        holders = [each for each in self._holders if each.generation.routes.deployment == deployment]
+        if not (self._fast_path and holders):
+            return
+        for holder in holders:
+            del self._holders[holder]
+            holder.take_from_fast_path(reclaimed := self._fast_path.reclaim(holder.number))
+            if reclaimed.has_run:
+                self._unpublished[holder], self._traffic.books.unstamped = None, True
+        self._traffic.sort_output()  # Or packets that the gate lets out next could pass those in outlets.
+
+    def reclaim_register(self, register_id: str) -> None:
+        for holder in list(self._holders):
+            if any(copy.id == register_id for copy in holder.copies):
+                self.reclaim(holder.generation.routes.deployment)
+
+    def take_unpublished(self) -> dict[Holder, None]:
+        """Return the reclaimed holders that had run packets since their last export."""
+        unpublished, self._unpublished = self._unpublished, {}
+        return unpublished
+
+    def offload_relay(self, relay: Relay, *, goes_back: bool) -> None:
+        generation = relay.generation
+        if not self._fast_path or generation.loading:
+            return
+        if (relay, goes_back) not in (offloaded := self._relays[generation.number]):
+            offloaded.add((relay, goes_back))
+            source, onward = relay.way(goes_back=not goes_back), relay.way(goes_back=goes_back)
+            self._fast_path.add_relay(generation.number, goes_back, source, onward)
+
+    def reclaim_relays(self, generation: int) -> None:
+        if self._fast_path and self._relays.pop(generation, None):
+            self._fast_path.remove_relays(generation)

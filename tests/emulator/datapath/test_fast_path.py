@@ -1,0 +1,340 @@
+"""What the native datapath does for steady registers, held against what the machine would do."""
+
+import contextlib
+import dataclasses
+import math
+import time
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tasuki.emulator.datapath import Upcall, frames, native_datapath
+from tasuki.emulator.datapath.fast_path import NativeFastPath
+from tasuki.emulator.engine import Cells, NativeLoop
+from tasuki.emulator.engine.buckets import BucketCells
+from tasuki.forwarding import Register
+from tasuki.forwarding.fast_path import SteadyHolder, Way
+from tasuki.forwarding.machine.custody.copies import Copy
+from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
+from tasuki.forwarding.machine.traffic.marks import Marks
+from tasuki.forwarding.marks import Lanes, MarkTable
+from tasuki.forwarding.messages import Receipt, Writes
+from tasuki.forwarding.terms import Stamp
+from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
+from tests.emulator.datapath.test_datapath import IN, NEXT_TAG, OUT, TAG, Bench, frame
+from tests.emulator.datapath.wired import ALWAYS_TICKING, UNTIMED, WiredScene
+from tests.support.graphs import COUNT, stateful
+
+GENERATION = 300
+
+
+@pytest.fixture
+def bench():
+    with contextlib.closing(Bench(native_datapath)) as bench:
+        for link, bytes_per_s in ((IN, 1e9), (OUT, 1e8)):
+            bench.datapath.add_link(link, bytes_per_s, 1e9, 0)
+        yield bench
+
+
+def encoded(message):
+    return frames.encode([message])[0]
+
+
+def messages_on(bench, link):
+    return [frames.decode_stream(body) for _, body in bench.frames_on(link)]
+
+
+def left_to_python(bench):
+    upcalls = bench.upcalls()
+    assert not bench.upcalls()
+    return [body for kind, _, body in upcalls if kind == Upcall.STREAM]
+
+
+# Relays
+
+
+def some_writes(generation=GENERATION):
+    (copy,) = draw_copies(0, NativeLoop(48), count=1)
+    return Writes(TAG, generation, False, (copy.whole(),))
+
+
+def test_a_relay_passes_writes_on_and_receipts_back_with_the_slowest_speed(bench):
+    bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
+    bench.fast_path.add_relay(GENERATION, True, Way(OUT, NEXT_TAG), Way(IN, TAG))
+    bench.feed(encoded(writes := some_writes()))
+    assert messages_on(bench, OUT) == [replace(writes, tag=NEXT_TAG)]
+    for given, slowest in ((math.inf, 1e8), (5.0, 5.0)):
+        bench.feed(encoded(receipt := Receipt(NEXT_TAG, GENERATION, True, Stamp(1, 2, 3), given)), OUT)
+        assert messages_on(bench, IN) == [replace(receipt, tag=TAG, bytes_per_s=slowest)]
+    assert not left_to_python(bench)
+
+
+def test_a_relay_never_passes_writes_that_python_holds(bench):
+    bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
+    for is_queued in (True, False):
+        bench.datapath.set_queue(OUT, is_queued, 0)
+        bench.feed(encoded(some_writes()))
+    assert (len(left_to_python(bench)), messages_on(bench, OUT)) == (2, [])
+    bench.feed(frame(frames.MESSAGE, b"status") + encoded(some_writes()))
+    assert not messages_on(bench, OUT)
+    assert (left_to_python(bench), len(messages_on(bench, OUT))) == ([], 1)
+
+
+def test_a_relay_serves_only_its_own_generation(bench):
+    bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
+    bench.feed(encoded(some_writes(GENERATION - 1)))
+    assert len(left_to_python(bench)) == 1
+    bench.fast_path.remove_relays(GENERATION)
+    bench.feed(encoded(some_writes()))
+    assert (len(left_to_python(bench)), messages_on(bench, OUT)) == (1, [])
+
+
+# Holders
+
+
+def draw_copies(seed, loop, count=None):
+    """The same seed gives equal copies. Their serials are about to need more bytes."""
+    random, copies, marks = Random(seed), [], Marks(loop)
+    stamp = Stamp(GENERATION, random.choice([0, 200]), (1 << random.choice([7, 8, 16, 32])) - 3)
+    for number in range(count or random.choice([1, 2, 17])):
+        width_bits, size = random.choice([1, 32, 70]), random.choice([3, 400])
+        register = Register(f"{number}" + "é" * random.choice([1, 200]), "name", width_bits, size)
+        copies.append(copy := Copy(register, Cells(width_bits, size), marks))
+        copy.stamp, copy.recovered_in = stamp, random.choice([0, 299])
+    return copies
+
+
+def offload(bench, copies, *, is_running, pacing=UNTIMED):
+    steady = [copy.for_fast_path() for copy in copies]
+    holder = SteadyHolder(
+        TAG, Way(IN, TAG), not is_running, is_running, copies[0].stamp, steady, b"", b"", 1e9
+    )
+    NativeFastPath(bench.datapath, pacing).offload(holder)
+
+
+def write_at_random(copies, seed):
+    random = Random(seed)
+    for copy in copies:
+        cells, table = copy.cells, MarkTable()
+        for index in random.sample(range(cells.size), random.choice([0, 1, cells.size])):
+            cells.apply(cells.records_for([index], random.getrandbits(cells.width_bits)))
+        for port in range(random.choice([0, 1, 20])):
+            table.admit(Lanes.of(random.randrange(1, 9), port, 1).next_mark(0), 0)
+        copy._marks.apply(copy.id, table.snapshot())
+
+
+def export(copies):
+    stamp = copies[0].stamp._replace(serial=copies[0].stamp.serial + 1)
+    return Writes(TAG, GENERATION, False, tuple(copy.advance(stamp) for copy in copies))
+
+
+def contents(copies):
+    return [(copy.cells.nonzero(), copy.whole().marks, copy.cells.take_changes()) for copy in copies]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_an_export_has_the_bytes_that_python_would_send(bench, seed):
+    ours, pythons = draw_copies(seed, bench.loop), draw_copies(seed, NativeLoop(48))
+    for step in range(5):
+        for copies in (ours, pythons):
+            write_at_random(copies, seed + step)
+        offload(bench, ours, is_running=True, pacing=ALWAYS_TICKING)
+        bench.datapath.poll()
+        writes, reclaimed = export(pythons), bench.fast_path.reclaim(TAG)
+        assert [frame(*each) for each in bench.frames_on(IN)] == [encoded(writes)]
+        assert [each.updates for each in reclaimed.exports] == [writes.updates]
+        for copy in ours:
+            copy.stamp = copy.stamp._replace(serial=reclaimed.serial)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_standby_applies_each_export_and_sends_its_receipt(bench, seed):
+    standbys, owners = draw_copies(seed, bench.loop), draw_copies(seed, NativeLoop(48))
+    offload(bench, standbys, is_running=False)
+    for step in range(5):
+        write_at_random(owners, seed + step)
+        bench.feed(encoded(export(owners)))
+        assert messages_on(bench, IN) == [Receipt(TAG, GENERATION, True, owners[0].stamp)]
+        assert contents(standbys) == contents(owners)
+    assert bench.fast_path.reclaim(TAG).serial == owners[0].stamp.serial
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_standby_applies_nothing_of_any_writes_but_the_usual_next(bench, seed):
+    standbys, owners = draw_copies(seed, bench.loop, count=2), draw_copies(seed, NativeLoop(48), count=2)
+    offload(bench, standbys, is_running=False)
+    write_at_random(owners, seed)
+    before, usual = contents(standbys), export(owners)
+    first, last = usual.updates
+    changes = [
+        {"since": None},
+        {"since": last.stamp},
+        {"stamp": last.stamp._replace(round=1)},
+        {"orders": (("order", 1.0),)},
+        {"recovered_in": 5},
+        {"register": "another"},
+        {"cells": owners[1].cells.snapshot()},
+        {"cells": owners[1].cells.records_for([owners[1].cells.size], 1)},
+    ]
+    unusual = [replace(usual, updates=(first, replace(last, **each))) for each in changes]
+    unusual += [replace(usual, updates=(first,)), replace(usual, goes_back=True), export(owners)]
+    bodies = [encoded(each)[frames.HEADER.size :] for each in (*unusual, usual)]
+    whole = bodies.pop()
+    bodies += [whole + b"\0", *(whole[:size] for size in Random(seed).sample(range(len(whole)), 40))]
+    for body in bodies:
+        bench.feed(frame(frames.STREAM, body))
+        assert (left_to_python(bench), bench.frames_on(IN)) == ([body], [])
+    assert contents(standbys) == before
+    bench.feed(encoded(usual))
+    assert len(bench.frames_on(IN)) == 1
+
+
+def test_only_the_receipt_for_its_own_stamp_ends_a_lot(bench):
+    offload(
+        bench,
+        copies := draw_copies(0, bench.loop),
+        is_running=True,
+        pacing=ALWAYS_TICKING._replace(most_ticks=99),
+    )
+    bench.datapath.poll()
+    stamp = copies[0].stamp._replace(serial=copies[0].stamp.serial + 1)
+    for other in (copies[0].stamp, stamp._replace(round=stamp.round + 1), stamp._replace(generation=1)):
+        bench.feed(encoded(Receipt(TAG, GENERATION, True, other)))
+        assert len(left_to_python(bench)) == 1
+    bench.feed(encoded(Receipt(TAG, GENERATION, True, stamp, 7.0)))
+    reclaimed = bench.fast_path.reclaim(TAG)
+    assert (left_to_python(bench), reclaimed.exports, reclaimed.bytes_per_s) == ([], [], 7.0)
+
+
+def buckets_on(loop, **options):
+    copy = Copy(Register("meter", "meter", 192, 4), BucketCells(192, 4, **options), Marks(loop))
+    copy.stamp = Stamp(GENERATION, 0, 0)
+    return copy
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+@pytest.mark.parametrize("lag_us", [0, 10**9, -(10**9)])
+def test_a_meters_times_move_to_the_clock_of_the_standbys_machine(bench, is_running, lag_us):
+    booted_us = (time.time_ns() - time.monotonic_ns()) // 1000 + (-lag_us if is_running else lag_us)
+    ours, theirs = buckets_on(bench.loop), buckets_on(NativeLoop(48), booted_us=lambda: booted_us)
+    owner, standby = (ours, theirs) if is_running else (theirs, ours)
+    others = (1 << 192) - 1 & ~((1 << TIME_BITS) - 1 << TIME_POSITION)
+    owner.cells.apply(owner.cells.records_for([2], others | 10**8 << TIME_POSITION))
+    offload(bench, [ours], is_running=is_running, pacing=ALWAYS_TICKING)
+    bench.feed(b"" if is_running else encoded(export([theirs])))
+    if is_running:
+        theirs.apply(messages_on(bench, IN)[0].updates[0])
+    time_us = (standby.cells[2] ^ others) >> TIME_POSITION
+    assert standby.cells[2] & others == others
+    assert time_us == pytest.approx((10**8 + lag_us) % (1 << TIME_BITS), abs=10**6)
+
+
+# Whole nodes
+
+
+def steady_scene(**options):
+    scene = WiredScene(stateful(1, "b", between="a"), **options)
+    for _ in range(2):
+        scene.send_one()
+        scene.run()
+    return contextlib.closing(scene)
+
+
+def send_with_the_standby_paused(scene):
+    scene.paused.add("d")
+    scene.send_one()
+    scene.run()
+
+
+def test_steady_traffic_takes_no_message_to_python():
+    with steady_scene() as scene:
+        scene.heard.clear()
+        for _ in range(5):
+            scene.traffic(10)
+            scene.counts("tenant")
+        scene.run()
+        assert (len(scene.delivered), scene.heard) == (52, {})
+
+
+def test_packets_wait_unrun_once_a_receipt_is_overdue():
+    with steady_scene(pacing=ALWAYS_TICKING._replace(most_ticks=50)) as scene:
+        send_with_the_standby_paused(scene)
+        for _ in range(50 + OVERDUE_TICKS):
+            scene.poll("b")
+        scene.pump("b")
+        send_with_the_standby_paused(scene)
+        assert (len(scene.delivered), scene.nodes["b"].cells(COUNT.id)[0]) == (2, 3)
+        scene.resume("d")
+        scene.run()
+        assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4]
+
+
+def test_digests_wait_for_the_standbys_receipt():
+    def digests_shown():
+        scene.nodes["b"].withhold_digests()
+        records, _ = scene.rings["b"][0].empty()
+        scene.run()
+        return [int.from_bytes(each, "little") for each in records]
+
+    with steady_scene(has_digests=True) as scene:
+        assert digests_shown() + digests_shown() == [1, 2]
+        send_with_the_standby_paused(scene)
+        assert digests_shown() + digests_shown() == []
+        scene.resume("d")
+        assert digests_shown() + digests_shown() == [3]
+
+
+def test_a_stamp_includes_the_fast_paths_exports():
+    with steady_scene() as scene:
+        before = scene.nodes["d"].stamp(COUNT.id)
+        scene.traffic(20)
+        scene.run()
+        assert before < scene.nodes["b"].stamp(COUNT.id) == scene.nodes["d"].stamp(COUNT.id)
+
+
+def test_packets_at_the_gate_of_a_removed_generation_are_counted():
+    with steady_scene() as scene:
+        for _ in range(2):
+            send_with_the_standby_paused(scene)
+        scene.remove("b", 1)
+        assert scene.counts("tenant") == {"entered": 4, "delivered": 2, "switch_failure": 2}
+
+
+def test_a_write_whose_packet_was_dropped_is_exported_after_its_holder_is_reclaimed():
+    with steady_scene() as scene:
+        scene.nodes["b"].recable(dataclasses.replace(scene.fabric.cabling("b"), metadata_budget_bytes=0))
+        scene.send_one()
+        scene.run()
+        assert scene.counts("tenant")["over_budget"] == 1
+        scene.cut("b", "c")
+        scene.run()
+        assert scene.nodes["d"].cells(COUNT.id)[0] == 3
+
+
+def test_an_export_that_a_break_has_lost_is_sent_again_by_the_witness():
+    with steady_scene() as scene:
+        send_with_the_standby_paused(scene)
+        scene.cut("a", "d")
+        scene.resume("d")
+        scene.heard.clear()
+        scene.paused.add("c")
+        scene.run()
+        sent = (frames.split_frame(bytearray(each)) for each in scene.queues["b", "c"])
+        assert frames.STREAM in [kind for kind, _ in sent]
+        scene.resume("c")
+        scene.run()
+        assert len(scene.delivered) == 3
+
+
+def test_packets_that_python_lets_out_do_not_pass_those_that_the_datapath_has_let_out():
+    with steady_scene(pacing=ALWAYS_TICKING._replace(most_ticks=999), laziness=1) as scene:
+        for _ in range(2):
+            send_with_the_standby_paused(scene)
+        scene.paused = {"b"}
+        scene.run()
+        scene.paused.clear()
+        scene.queues["a", "b"].insert(1, encoded(some_writes()))  # The second receipt follows it to Python.
+        scene.datapaths["b"].set_queue(scene.links["b"]["east"].number, True, 0)
+        scene.run()
+        assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4]
