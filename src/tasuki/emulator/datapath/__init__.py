@@ -29,7 +29,7 @@ The thread itself is in engine/native: `datapath.h` lists its files.
 from collections.abc import Callable
 
 from tasuki.emulator.datapath.fast_path import NativeFastPath, Pacing
-from tasuki.emulator.datapath.interface import GATED, Datapath, Rate, TrafficClass, Upcall
+from tasuki.emulator.datapath.interface import DROPPED, GATED, Datapath, Rate, TrafficClass, Upcall
 from tasuki.emulator.engine import NativeLoop
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.packets import Loop
@@ -45,6 +45,7 @@ def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop, 
 
 
 __all__ = [
+    "DROPPED",
     "GATED",
     "Datapath",
     "NewDatapath",

@@ -8,7 +8,7 @@ class Upcall(enum.IntEnum):
     """An event for Python. Each comes with a subject, which is a link unless said otherwise, and a body."""
 
     MOVED = 1
-    """Packets have come in. This and the next have no subject, and are also the bits of `wake_on`."""
+    """Packets have moved. The subject is 1 if any was dropped. This and the next are bits of `wake_on`."""
     SEGMENT_RAN = 2
     """A holder that is not offloaded has run packets."""
     MESSAGE = 3
@@ -39,6 +39,8 @@ class Upcall(enum.IntEnum):
 
 GATED = 4
 """The bit of `wake_on` for packets at the gate of a holder that is not offloaded."""
+DROPPED = 8
+"""The bit of `wake_on` for a dropped packet."""
 
 
 class TrafficClass(enum.IntEnum):
@@ -65,7 +67,7 @@ class Datapath(Protocol):
     def lock(self) -> None: ...
 
     def unlock(self, wake_on: int, /) -> None:
-        """`wake_on` says whether `MOVED`, `SEGMENT_RAN` and `GATED` are to ring the doorbell, or can wait."""
+        """`wake_on` says which of `MOVED`, `SEGMENT_RAN`, `GATED` and `DROPPED` are to ring the doorbell."""
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         """Handle what it returns, and call again until it returns nothing. That lets held-up links go on."""

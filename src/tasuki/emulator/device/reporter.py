@@ -49,9 +49,21 @@ class Reporter:
             self.counts_changed()
 
     def counts_changed(self) -> None:
+        """Look for drops from now on, and report by the last look."""
         if self._timer is None:
             self._looks_left = _MOST_LOOKS
             self._look_later()
+        elif not self._looks_left:
+            self._timer.cancel()
+            self._looks_left = 1
+            self._look_later()
+
+    def packets_passed(self) -> None:
+        """Report when the last look would be, and take none: any drop will be announced."""
+        if self._timer is None:
+            self._looks_left = 0
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(_MOST_LOOKS * _LOOK_EVERY_S, self.state_changed)
 
     def _look_later(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._look)

@@ -66,6 +66,7 @@ class Device:
             digests=lambda binding: self.tables.segments[binding.segment].engine.digests.values(),
             on_change=self.reporter.progressed,
             on_traffic=self.reporter.counts_changed,
+            on_passing=self.reporter.packets_passed,
             fence_s=fence_s,
             catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
             may_batch=not exact_timing,

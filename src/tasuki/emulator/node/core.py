@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TypeVar, cast
 
-from tasuki.emulator.datapath import GATED, NewDatapath, Upcall, native_datapath
+from tasuki.emulator.datapath import DROPPED, GATED, NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.engine.digests import DigestRing
@@ -69,7 +69,8 @@ class Node:
     """A switch's or an endpoint's data plane. Use it on its event loop only, and only after `start`.
 
     `on_change` is called soon after any generation's progress changes in more than its counts, and
-    `on_traffic` once the counts may differ from those that `counts` last returned.
+    `on_traffic` once the counts may differ from those that `counts` last returned. A switch that has dropped
+    nothing calls `on_passing` instead.
     """
 
     def __init__(
@@ -81,6 +82,7 @@ class Node:
         segments: Callable[[Binding, Mapping[str, Cells]], Runner],
         on_change: Callable[[], None],
         on_traffic: Callable[[], None] = lambda: None,
+        on_passing: Callable[[], None] = lambda: None,
         digests: Callable[[Binding], Iterable[DigestRing]] = lambda _: (),
         fence_s: float = FENCE_S,
         catch_up_s: float = CATCH_UP_S,
@@ -90,7 +92,7 @@ class Node:
         self.name = name
         self.has_left = False
         self._cabling, self._directory = fabric.cabling(name), directory
-        self._on_change, self._on_traffic = on_change, on_traffic
+        self._on_change, self._on_traffic, self._on_passing = on_change, on_traffic, on_passing
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
         self._datapath, packet_loop, fast_path = new_datapath(fabric.metadata_budget_bytes, fence_s)
         self._machine = NodeMachine(
@@ -112,7 +114,7 @@ class Node:
         self._senders: tuple[SenderRule, ...] = ()
         self._senders_in_force: tuple[SenderRule, ...] = ()
         self._lock_depth = 0
-        self.has_announced_traffic = self._is_closed = False
+        self.has_announced_traffic = self._has_announced_drops = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
         self._next_tick: asyncio.TimerHandle | None = None
@@ -377,7 +379,7 @@ class Node:
 
     def counts(self) -> dict[str, dict[str, int]]:
         with self.exclusive():
-            self.has_announced_traffic = False
+            self.has_announced_traffic = self._has_announced_drops = False
             return self._read_counts()
 
     def counts_of(self, deployment: str) -> dict[str, int]:
@@ -474,7 +476,9 @@ class Node:
 
     def _awaited_activity(self) -> int:
         """Packets wake Python only if no timer is running that will look at them anyway."""
-        awaited = 0 if self.has_announced_traffic else Upcall.MOVED
+        awaited = 0 if self._has_announced_drops else DROPPED
+        if self._machine.reports_passing_packets and not self.has_announced_traffic:
+            awaited |= Upcall.MOVED
         if self._machine.holds_registers and not self._next_tick:
             awaited |= Upcall.SEGMENT_RAN
         return awaited if self._next_export else awaited | GATED
@@ -492,7 +496,7 @@ class Node:
         while upcalls := self._datapath.take_upcalls():
             for kind, subject, body in upcalls:
                 if kind <= Upcall.SEGMENT_RAN:
-                    self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
+                    self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN, dropped=bool(subject))
                 elif kind == Upcall.UNSTEADY:
                     self._machine.reclaim(subject)
                 elif kind == Upcall.OVERLOADED:
@@ -525,17 +529,26 @@ class Node:
                 break
         if self._hosts:
             self._hosts.follow_deliveries()
-        if self._machine.counts_moved and not self.has_announced_traffic:
-            self.has_announced_traffic = True
-            self._on_traffic()
-            if self._hosts:
-                self._hosts.note_traffic()
+        self._announce_traffic()
         if self._machine.needs_turn and not self._next_turn:
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:
             self._tick_later()
         if not self._next_retry and self._machine.needs_retry:
             self._next_retry = self._loop.call_later(RETRY_S, self._retry)
+
+    def _announce_traffic(self) -> None:
+        """An endpoint's kernel drops packets unseen, so any of its traffic may have been dropped."""
+        if not self._machine.counts_moved:
+            return
+        if (self._hosts or self._machine.has_dropped) and not self._has_announced_drops:
+            self.has_announced_traffic = self._has_announced_drops = True
+            self._on_traffic()
+            if self._hosts:
+                self._hosts.note_traffic()
+        elif not self.has_announced_traffic:
+            self.has_announced_traffic = True
+            self._on_passing()
 
     def _act_on(self, notice: Notice) -> None:
         if isinstance(notice, Changed):

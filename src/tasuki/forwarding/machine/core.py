@@ -96,6 +96,8 @@ class NodeMachine:
         `spare_bytes` says how much excess a neighbour's link could take now.
         """
         self._name = name
+        self.reports_passing_packets = False
+        """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
         self._segments, self._digests = segments, digests
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         self._copies = Copies(new_cells, new_buckets or new_cells, self._traffic.marks)
@@ -123,6 +125,7 @@ class NodeMachine:
 
     def _add_links(self, cabling: Cabling) -> None:
         self._traffic.links.endpoints = cabling.endpoints
+        self.reports_passing_packets |= any(each in cabling.endpoints for each in (self._name, *cabling.mbps))
         for neighbour, mbps in cabling.mbps.items():
             most_bytes = cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES
             self._traffic.links.add(neighbour, most_bytes, mbps)
@@ -290,10 +293,11 @@ class NodeMachine:
         self._traffic.sort_output()
         return self._traffic.samples.take(deployment, goes_on=goes_on)
 
-    def note_traffic(self, *, ran: bool) -> None:
+    def note_traffic(self, *, ran: bool, dropped: bool = False) -> None:
         """Packets have passed through the loop. `ran` says that they may have written to registers."""
         self._traffic.books.uncounted = True
         self._traffic.books.unstamped |= ran
+        self._traffic.books.has_dropped |= dropped
 
     def receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
@@ -505,6 +509,11 @@ class NodeMachine:
         return self._traffic.books.uncounted
 
     @property
+    def has_dropped(self) -> bool:
+        """Whether it has dropped a packet since `counts` was last called."""
+        return self._traffic.books.has_dropped
+
+    @property
     def awaited(self) -> frozenset[str]:
         """The neighbours to probe even while idle."""
         if self._awaited is None:
@@ -530,7 +539,7 @@ class NodeMachine:
 
     def counts(self) -> dict[str, dict[str, int]]:
         self._closing.account()
-        self._traffic.books.uncounted = False
+        self._traffic.books.uncounted = self._traffic.books.has_dropped = False
         return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
 
     def strays(self) -> dict[int, int]:
@@ -642,6 +651,7 @@ class NodeMachine:
         generation.is_by_invitation = is_by_invitation
         self._bind_segments(generation)
         self._generations[generation.number] = generation
+        self.reports_passing_packets |= bool(routes.copiers)
         self._newest_held = max(self._newest_held, generation.number)
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
         self._note_change()

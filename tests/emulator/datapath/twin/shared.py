@@ -50,7 +50,7 @@ class Shared:
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         if self.moved:
-            self.upcall(Upcall.MOVED, 0)
+            self.upcall(Upcall.MOVED, 1)  # It takes any packet for one that may have been dropped.
         if self.loop.ran:
             self.upcall(Upcall.SEGMENT_RAN, 0)
         upcalls, self.upcalls, self._upcall_bytes = self.upcalls, [], 0

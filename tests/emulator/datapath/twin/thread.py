@@ -10,7 +10,7 @@ import select
 import threading
 import weakref
 
-from tasuki.emulator.datapath.interface import GATED, Rate, Upcall
+from tasuki.emulator.datapath.interface import DROPPED, GATED, Rate, Upcall
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLETS, MAY_GROW_OUTLET
 from tasuki.p4 import Queue
@@ -64,7 +64,7 @@ class PythonDatapath:
 
     def _give_lock(self) -> None:
         shared = self._shared
-        activity = Upcall.MOVED * shared.moved | Upcall.SEGMENT_RAN * shared.loop.ran
+        activity = (Upcall.MOVED | DROPPED) * shared.moved | Upcall.SEGMENT_RAN * shared.loop.ran
         activity |= GATED * any(number >= GATE_OUTLETS for number in shared.loop.outlets)
         if shared.wants_python or activity & self._wake_on:
             os.eventfd_write(self._doorbell, 1)

@@ -11,7 +11,7 @@ enum { FULLEST_SOCKET_DATAGRAMS = 1 << 18 };
 static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.08;
 
 /* Buffers are kept between batches, since new pages are dear. After this long without one they are given back. */
-static const double IDLE_S = 0.1;
+static const double IDLE_S = 0.1, SHRINK_EVERY_S = 5;
 
 typedef struct {
     u32 kind, subject, length;
@@ -27,6 +27,7 @@ void upcall(Datapath *self, u32 kind, u32 subject, Frame body) {
     append(&self->upcalls, &(UpcallHeader){kind, subject, body.length}, sizeof(UpcallHeader));
     append(&self->upcalls, body.bytes, body.length);
     bool can_wait = kind == SHED || kind == UNREACHABLE;
+    self->loop->has_dropped |= can_wait;
     self->wants_python |= !can_wait || self->upcalls.used > MOST_QUIET_UPCALL_BYTES;
 }
 
@@ -86,6 +87,15 @@ static void empty_outlets(Datapath *self) {
     }
 }
 
+static void shrink_if_idle(Datapath *self) {
+    if (self->now - self->busy_at <= IDLE_S)
+        return;
+    loop_shrink(self->loop);
+    shrink_holders(self);
+    release(&self->spare);
+    self->shrink_at = INFINITY;
+}
+
 static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     wake(self);
     if (!self->loop->is_behind)
@@ -99,8 +109,14 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
             serve_intake(self, intake);
     if (self->now >= Py_MIN(self->watch_at, self->silence_at))
         watch_links(self);
-    if (self->loop->outlet_count)
+    if (self->loop->outlet_count) {
         self->busy_at = self->now;
+        self->shrink_at = fmin(self->shrink_at, self->now + SHRINK_EVERY_S);
+    }
+    if (self->now >= self->shrink_at) {
+        self->shrink_at = self->now + SHRINK_EVERY_S;
+        shrink_if_idle(self);
+    }
     read_clock(self); /* Segments take time, and a neighbour is trusted only if it was heard lately. */
     serve_holders(self);
     empty_outlets(self);
@@ -111,7 +127,7 @@ static void set_timer(Datapath *self) {
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);
-    at = fmin(at, holders_due_at(self));
+    at = fmin(fmin(at, self->shrink_at), holders_due_at(self));
     if (at == self->timer_at)
         return;
     self->timer_at = at;
@@ -142,6 +158,7 @@ static void give_lock(Datapath *self) {
     note_runs(self);
     set_timer(self);
     unsigned activity = self->activity | (has_packets_for_pythons_gates(self) ? GATED : 0);
+    activity |= self->loop->has_dropped ? DROPPED : 0;
     bool rings = !self->rang && (self->wants_python || activity & self->wake_on);
     self->rang |= rings;
     pthread_mutex_unlock(&self->lock);
@@ -202,7 +219,7 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
     loop->is_offloaded = is_offloaded;
     loop->datapath = self;
     self->fence_s = fence_s;
-    self->timer_at = self->watch_at = self->silence_at = INFINITY;
+    self->timer_at = self->shrink_at = self->watch_at = self->silence_at = INFINITY;
     pthread_mutex_init(&self->gate, NULL);
     pthread_mutex_init(&self->lock, NULL);
     if (!(loop->in_thread = start_thread(self))) {
@@ -220,11 +237,7 @@ static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
     Py_END_ALLOW_THREADS
     self->loop->in_thread = self->rang = false;
     wake(self);
-    if (self->now - self->busy_at > IDLE_S) {
-        loop_shrink(self->loop);
-        shrink_holders(self);
-        release(&self->spare);
-    }
+    shrink_if_idle(self);
     Py_RETURN_NONE;
 }
 
@@ -294,9 +307,10 @@ static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
     if (!self->upcalls.used && self->has_blocked_links)
         resume_links(self);
     note_runs(self);
-    for (u32 kind = MOVED; kind <= SEGMENT_RAN; kind++)
-        if (self->activity & kind)
-            upcall(self, kind, 0, (Frame){0});
+    if (self->activity & MOVED || self->loop->has_dropped)
+        upcall(self, MOVED, self->loop->has_dropped, (Frame){0});
+    if (self->activity & SEGMENT_RAN)
+        upcall(self, SEGMENT_RAN, 0, (Frame){0});
     PyObject *taken = PyList_New(0);
     UpcallHeader header;
     for (Frame rest = contents(self->upcalls); rest.length; rest = from(rest, sizeof header + header.length)) {
@@ -306,7 +320,7 @@ static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
     }
     release(&self->upcalls);
     release(&self->dead_links);
-    self->activity = self->wants_python = 0;
+    self->activity = self->wants_python = self->loop->has_dropped = 0;
     return taken;
 }
 

@@ -18,7 +18,7 @@
 enum {
     MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, STREAM, UNSTEADY,
 };
-enum { GATED = 4 }; /* One more bit of `wake_on`. */
+enum { GATED = 4, DROPPED = 8 }; /* More bits of `wake_on`. */
 /* As in tasuki.emulator.datapath.frames. */
 enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME };
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
@@ -79,7 +79,7 @@ typedef struct {
     int epoll, timer, doorbell;
     bool running, stopping, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
-    double fence_s, now, busy_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
+    double fence_s, now, busy_at, shrink_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */

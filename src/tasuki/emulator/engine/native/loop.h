@@ -60,7 +60,7 @@ typedef struct {
     i64 stray_room_bytes; /* While there is any, datagrams of unknown VNIs are put out, and not dropped. */
     double excess_s; /* The time that segments have spent on excess since the node last caught up. */
     u64 turn, spell; /* A spell of turns lasts until the node has caught up. */
-    bool has_deferred;
+    bool has_deferred, has_dropped;
     bool is_behind; /* Set while some link has more waiting than was read. */
     bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */
     /* Says what a packet finds between two links. It is NULL, and queues are empty, without a datapath. */
@@ -121,6 +121,7 @@ static inline void mark_counted(Loop *self, Rule *rule) {
 static inline void count(Loop *self, Rule *rule, int event) {
     mark_counted(self, rule);
     rule->counts[event]++;
+    self->has_dropped |= event >= PROGRAM && event <= OVERTAKEN;
 }
 
 static inline Buffer *mark_table(Loop *self, i64 number) {

@@ -19,6 +19,7 @@ class Books:
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
         self.uncounted = self.unstamped = False
+        self.has_dropped = False  # Since counts were last read.
         self.run_s = 0.0
         self._node, self._loop, self._links, self._vertices = node, loop, links, vertices
 
@@ -58,6 +59,7 @@ class Books:
     def count_out(self, tag: int, reason: str, packets: int) -> None:
         """Counts packets that have been delivered or dropped."""
         self.uncounted = True
+        self.has_dropped |= reason != "delivered"
         if (vertex := self._vertices.get(tag)) is None:
             self.counts[NO_DEPLOYMENT][reason] += packets
         else:
