@@ -317,11 +317,12 @@ def test_an_export_that_a_break_has_lost_is_sent_again_by_the_witness():
         send_with_the_standby_paused(scene)
         scene.cut("a", "d")
         scene.resume("d")
-        scene.heard.clear()
         scene.paused.add("c")
         scene.run()
         sent = (frames.split_frame(bytearray(each)) for each in scene.queues["b", "c"])
-        assert frames.STREAM in [kind for kind, _ in sent]
+        assert any(
+            frames.decode_stream(body).updates[0].cells for kind, body in sent if kind == frames.STREAM
+        )
         scene.resume("c")
         scene.run()
         assert len(scene.delivered) == 3
@@ -334,7 +335,7 @@ def test_packets_that_python_lets_out_do_not_pass_those_that_the_datapath_has_le
         scene.paused = {"b"}
         scene.run()
         scene.paused.clear()
-        scene.queues["a", "b"].insert(1, encoded(some_writes()))  # The second receipt follows it to Python.
+        scene.queues["a", "b"].insert(-1, encoded(some_writes()))  # The last receipt follows it to Python.
         scene.datapaths["b"].set_queue(scene.links["b"]["east"].number, True, 0)
         scene.run()
         assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4]
