@@ -84,6 +84,7 @@ class WiredScene(Scene):
 
     def pump(self, name):
         if name not in self.paused:
+            self._take_upcalls(name)
             self._carry_out(name)
             while self._take_upcalls(name):
                 self._carry_out(name)
