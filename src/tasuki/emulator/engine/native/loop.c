@@ -45,21 +45,26 @@ void loop_shrink(Loop *self) {
     release(&self->marked);
 }
 
-static inline void add_packet(Outlet *outlet, u16 tag, Frame packet, Origin origin) {
-    append_record(&outlet->records, tag, packet);
-    append(&outlet->origins, &origin, sizeof origin);
+/* An origin stays in registers until it is stored, field by field. Passed or copied whole through the stack, it
+ * doubled the time of a hop. */
+static inline Py_ALWAYS_INLINE void add_packet(Outlet *outlet, u16 tag, Frame packet, Origin origin) {
+    Origin *kept = (Origin *)reserve(&outlet->origins, sizeof origin);
+    kept->group = origin.group, kept->tag = origin.tag, kept->revision = origin.revision;
+    kept->mark.lane = origin.mark.lane, kept->mark.number = origin.mark.number;
+    outlet->origins.used += sizeof origin;
     if (tag & EXCESS)
         outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
+    append_record(&outlet->records, tag, packet);
 }
 
-static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
+static inline Py_ALWAYS_INLINE void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
     size_t place = exit->place;
     bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
     Outlet *outlet = is_open ? &self->outlets[place] : open_outlet(self, exit);
     add_packet(outlet, exit->tag | label.excess, packet, (Origin){exit->group, rule->tag, label.revision, label.mark});
 }
 
-static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
+static inline Py_ALWAYS_INLINE void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
     if (!exit || exit->outlet == NO_OUTLET)
         count(self, rule, NO_PATH);
     else if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
@@ -149,7 +154,8 @@ static double start_timing(Gathered *gathered) {
     return wall_clock();
 }
 
-static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double started_at, size_t bytes) {
+/* Returns how long the run took. */
+static double charge_time(Loop *self, Gathered *gathered, Rule *rule, double started_at, size_t bytes) {
     double run_s = wall_clock() - started_at;
     if (run_s > SURELY_RUN_S) {
         double before_s = gathered->cpu_s;
@@ -163,6 +169,7 @@ static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double start
     machine->spell = self->spell;
     if (rule->may_defer)
         rule->counts[RUN_US] += run_s * 1e6 + 0.5;
+    return run_s;
 }
 
 static bool is_among(Buffer numbers, i64 wanted) {
@@ -179,16 +186,14 @@ static void note_run(Loop *self, Rule *rule) {
 
 static void run(Loop *self, Gathered *gathered, u64 now_us) {
     double started_at = start_timing(gathered);
-    double started_s = gathered->excess_count ? cpu_clock() : 0;
     gathered->rules[0]->machine->revision = gathered->revision;
     machine_run(gathered->rules[0]->machine, gathered->packets, gathered->count, now_us);
-    if (gathered->excess_count)
-        self->excess_s += cpu_clock() - started_s;
     for (size_t lane = 0; lane < gathered->count; lane++) {
         take_mark(&gathered->rules[lane]->renumbering, gathered->labels[lane].mark);
         leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->came[lane], gathered->labels[lane]);
     }
-    charge_time(self, gathered, gathered->rules[0], started_at, gathered->bytes);
+    double run_s = charge_time(self, gathered, gathered->rules[0], started_at, gathered->bytes);
+    self->excess_s += gathered->excess_count ? run_s : 0;
     gathered->count = gathered->excess_count = gathered->bytes = 0;
     note_run(self, gathered->rules[0]);
 }

@@ -73,9 +73,11 @@ static inline void append(Buffer *self, const void *bytes, size_t length) {
 }
 
 static inline void append_record(Buffer *self, u16 tag, Frame packet) {
-    u8 header[] = {packet.length, packet.length >> 8, tag, tag >> 8};
-    append(self, header, sizeof header);
-    append(self, packet.bytes, packet.length);
+    u8 *record = reserve(self, RECORD_HEADER_BYTES + packet.length);
+    self->used += RECORD_HEADER_BYTES + packet.length;
+    memcpy(record, &(u32){htole32((u16)packet.length | (u32)tag << 16)}, RECORD_HEADER_BYTES);
+    if (packet.length)
+        memcpy(record + RECORD_HEADER_BYTES, packet.bytes, packet.length);
 }
 
 static inline Frame contents(Buffer buffer) {
