@@ -9,7 +9,7 @@ import msgspec
 import xxhash
 
 from tasuki.split.carry import Layout, Part, gates_of
-from tasuki.split.dataflow import Dataflow, Term, in_order
+from tasuki.split.dataflow import Dataflow, Term, in_order, needed_operands
 from tasuki.split.naming import unnumbered
 
 
@@ -41,7 +41,8 @@ def _outline(flow: Dataflow, part: Part, tables: Mapping[str, int]) -> list[obje
     outline: list[object] = [
         [term.kind for term in terms],
         [unnumbered(term.label) for term in terms if term.label],
-        [hash((t.ones, t.values, uses[t].bits, *map(number_of, t.operands))) for t in terms],
+        [term.site for term in terms if term.kind == "result"],
+        [hash((t.ones, t.values, uses[t].bits, *map(number_of, needed_operands(uses[t])))) for t in terms],
     ]
     for unit in part.units:
         arrays = [flow.program.arrays[name] for name in unit.arrays]
