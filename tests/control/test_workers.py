@@ -12,11 +12,13 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki.control.p4runtime.switch import Pipelines
+from tasuki.control.worker import send_interim
 from tasuki.control.workers import Workers
 from tasuki.errors import UnavailableError
 from tasuki.place import Network, Occupancy, Outage, Route
 from tasuki.rollout import Observed, RouteBatch, RouteJob, Situation, SituationJob, State
 from tasuki.rollout.sums import still_fits
+from tasuki.workload import clos
 from tests.place.chains import chain_of, graph_fabric, segment
 from tests.support.p4runtime import document
 from tests.support.waiting import PATIENCE_S, until
@@ -146,3 +148,17 @@ async def test_on_three_cores_one_placer_does_all_the_placing():
     with contextlib.closing(workers):
         await until(lambda: workers._idle["place"])
         assert len(set(await asyncio.gather(*(workers.work_on(job) for _ in range(3))))) == 1
+
+
+def echo_in_three(message: bytes) -> bytes:
+    send_interim(message[::-1])
+    send_interim(len(message))
+    return message
+
+
+async def test_interim_results_and_the_last_arrive_whole_and_in_order_whatever_their_length():
+    with contextlib.closing(Workers(clos(), preload=[], splitters=2)) as workers:
+        for message in map(os.urandom, (0, 5 << 20, 100)):
+            heard = []
+            heard.append(await workers.run(partial(echo_in_three, message), None, on_interim=heard.append))
+            assert heard == [message[::-1], len(message), message]

@@ -23,6 +23,7 @@ from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, cast
 
+from tasuki.control.mailbox import Mailbox
 from tasuki.errors import InputError, TasukiError, UnavailableError
 
 LONGEST_JOB_S = 60
@@ -42,6 +43,7 @@ _COLLECTIONS_FOR_A_FULL_ONE = 500
 """A full one also walks all the memos, which can take half a second."""
 
 Result = TypeVar("Result")
+_Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter, Mailbox]
 OnInterim = Callable[[Any], object]
 
 
@@ -63,7 +65,7 @@ class Worker:
     def __init__(self, context: ForkServerContext, set_up: Callable[[], None]) -> None:
         self._context = context
         self._set_up = set_up
-        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._streams: _Streams | None = None
         self._process: BaseProcess | None = None
 
     async def run(self, job: Callable[[], Result], on_interim: OnInterim | None = None) -> Result:
@@ -71,15 +73,17 @@ class Worker:
 
         `on_interim` is given whatever the job passes to `send_interim`.
         """
-        request = _framed(job)
+        request = _pickled(job)
         try:
-            reader, writer = self._streams = self._streams or await self._start()
+            reader, writer, mailbox = self._streams = self._streams or await self._start()
             watchdog = asyncio.create_task(self._kill_if_hung())
             try:
-                writer.writelines(request)
-                while isinstance(outcome := await _next_message(reader), _Interim):
+                mailbox.put_request(request)
+                writer.write(len(request).to_bytes(_LENGTH_BYTES))
+                while isinstance(outcome := await _next_message(reader, mailbox), _Interim):
                     if on_interim:
                         on_interim(outcome.result)
+                mailbox.shrink()
             finally:
                 watchdog.cancel()
         except (EOFError, OSError) as error:
@@ -115,7 +119,7 @@ class Worker:
                 self.close()  # One that is stuck in the kernel does not even die.
                 return
 
-    async def _start(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    async def _start(self) -> _Streams:
         ours, theirs = socket.socketpair()
 
         def start_by(context: ForkServerContext | SpawnContext) -> None:
@@ -131,6 +135,7 @@ class Worker:
                     start_by(get_context("spawn"))
 
         try:
+            mailbox = Mailbox.shared_through(ours)
             await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, start))
         except (EOFError, OSError) as error:
             ours.close()
@@ -138,7 +143,7 @@ class Worker:
         except BaseException:
             ours.close()
             raise
-        return await asyncio.open_unix_connection(sock=ours, limit=1 << 24)
+        return *await asyncio.open_unix_connection(sock=ours), mailbox
 
 
 def _progress_of(pid: int | None) -> tuple[bool, float]:
@@ -156,39 +161,41 @@ def _status_in(path: Path) -> list[str]:
     return path.read_text().rpartition(")")[2].split()
 
 
-def _framed(message: object) -> tuple[bytes, bytes]:
-    pickled = bytes(ForkingPickler.dumps(message, pickle.HIGHEST_PROTOCOL))
-    return len(pickled).to_bytes(_LENGTH_BYTES), pickled
+def _pickled(message: object) -> memoryview:
+    return ForkingPickler.dumps(message, pickle.HIGHEST_PROTOCOL)
 
 
-async def _next_message(reader: asyncio.StreamReader) -> object:
-    length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
-    return pickle.loads(await reader.readexactly(length))
+async def _next_message(reader: asyncio.StreamReader, mailbox: Mailbox) -> object:
+    return pickle.loads(mailbox.read(int.from_bytes(await reader.readexactly(_LENGTH_BYTES))))
 
 
 # In the worker
 
-_to_leader: socket.socket
+_to_leader: tuple[socket.socket, Mailbox]
 
 
 def send_interim(result: object) -> None:
     """Send the caller of the present job a result, and go on with the job."""
-    _to_leader.sendall(b"".join(_framed(_Interim(result))))
+    _send(_pickled(_Interim(result)))
+
+
+def _send(message: memoryview) -> None:
+    sock, mailbox = _to_leader
+    mailbox.write(message)
+    sock.sendall(len(message).to_bytes(_LENGTH_BYTES))
 
 
 def _serve(sock: socket.socket, set_up: Callable[[], None]) -> None:
     global _to_leader
-    _to_leader = sock
     _confine()
     set_up()
     sock.setblocking(True)
-    with sock.makefile("rb") as incoming:
-        try:
-            while length := int.from_bytes(incoming.read(_LENGTH_BYTES)):
-                sock.sendall(b"".join(_reply_to(incoming.read(length))))
-                _collect_when_idle(sock)
-        except ConnectionError:
-            return
+    with sock.makefile("rb") as incoming, contextlib.suppress(ConnectionError):
+        mailbox = Mailbox.received_through(sock)
+        _to_leader = sock, mailbox
+        while length := int.from_bytes(incoming.read(_LENGTH_BYTES)):
+            _send(_reply_to(mailbox.take_request(length)))
+            _collect_when_idle(sock)
 
 
 def _confine() -> None:
@@ -211,19 +218,19 @@ def _give_up(*_: object) -> None:
     raise InputError(f"The deployment is too large: compiling it takes more than {LONGEST_JOB_S} s.")
 
 
-def _reply_to(request: bytes) -> tuple[bytes, bytes]:
+def _reply_to(request: bytes) -> memoryview:
     try:
         signal.setitimer(signal.ITIMER_PROF, LONGEST_JOB_S)
         try:
-            return _framed(pickle.loads(request)())
+            return _pickled(pickle.loads(request)())
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
     except MemoryError:
-        return _framed(InputError("The deployment is too large: compiling it takes too much memory."))
+        return _pickled(InputError("The deployment is too large: compiling it takes too much memory."))
     except Exception as error:
         if not isinstance(error, TasukiError):
             error.add_note(f"In a worker:\n{traceback.format_exc()}")
-        return _framed(error)
+        return _pickled(error)
 
 
 def _collect_when_idle(sock: socket.socket) -> None:
