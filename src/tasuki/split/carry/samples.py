@@ -8,6 +8,8 @@ Drawing misses rare packets, so the worst packets of real layouts are added as t
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from functools import reduce
+from operator import or_
 from random import Random
 
 import numpy as np
@@ -58,6 +60,7 @@ class Samples:
         self._draws: dict[Term, _Column] = {}
         cone, tested = _cone_of(facts)
         self._cone, self._drawn_size = cone, self._size
+        self._followed = set(filter(_is_followed, cone))
         self._evaluate(cone, tested, parents=None)
         for _ in range(_GENERATIONS if flow.validities else 0):
             self._evaluate(cone, tested, parents=self._rarest(facts))
@@ -96,7 +99,7 @@ class Samples:
 
     def _settle_facts(self) -> None:
         facts = self._facts
-        truth = np.array([self._columns[fact] != 0 for fact in facts], bool).reshape(len(facts), self._size)
+        truth = np.array([self._columns[fact] for fact in facts], bool).reshape(len(facts), self._size)
         drawn = np.ascontiguousarray(truth.T[: self._drawn_size])
         distinct = sorted({row.tobytes(): number for number, row in enumerate(drawn)}.values())
         firsts = range(len(distinct), len(distinct) + self._size - self._drawn_size, _SAMPLES_OF_A_PACKET)
@@ -126,7 +129,7 @@ class Samples:
         """Gives each sample a parent of its own shape: for half of them itself, and else one of the few in
         which most holds that is rare.
         """
-        truth = np.array([self._columns[fact] != 0 for fact in facts])
+        truth = np.array([self._columns[fact] for fact in facts], bool)
         rarity = np.einsum("f,fs->s", (1.0 + truth.sum(axis=1)) ** -0.5, truth)
         by_shape = np.arange(self._size).reshape(-1, len(self._shapes))
         ranked = np.take_along_axis(by_shape, np.argsort(-rarity[by_shape], axis=0, kind="stable"), axis=0)
@@ -142,14 +145,13 @@ class Samples:
         """A sample that has another for its parent draws only a few things anew, and so gets farther."""
         is_child = parents != np.arange(self._size) if parents is not None else False
         for term in cone:
-            header = _header_of(term)
-            if _is_followed(term):
+            if term in self._followed:
                 self._columns[term] = self._computed(term)
             elif parents is not None and term not in self._draws:
                 continue
             elif term.kind == "const" or _is_exit(term):
                 self._columns[term] = np.full(self._size, term.value & _LOW_BITS)
-            elif header in self._flow.parser_facts.contexts:
+            elif (header := _header_of(term)) in self._flow.parser_facts.contexts:
                 self._columns[term] = np.resize([int(header in shape) for shape in self._shapes], self._size)
             else:
                 drawn = self._drawn(term, tested[term])
@@ -157,17 +159,18 @@ class Samples:
                     mutates = is_child & (self._random.random(self._size) < _MUTATION)
                     drawn = np.where(mutates, drawn, self._draws[term][parents])
                 self._draws[term], self._columns[term] = drawn, drawn * self._possible(term)
-            if term.ones in (0, 1):
+            if term.ones in (0, 1) and self._columns[term].itemsize > 1:
                 self._columns[term] = self._columns[term].astype(np.int8, copy=False)
 
     def _computed(self, term: Term) -> _Column:
-        operands = [self._columns[operand] for operand in term.operands]
+        operands = [*map(self._columns.__getitem__, term.operands)]
         match term.kind:
             case "?":
-                chosen: _Column = operands[2] + (operands[0] != 0) * (operands[1] - operands[2])
+                chosen: _Column = operands[2] + operands[0] * (operands[1] - operands[2])
                 return chosen
             case "among":
-                return sum((operands[0] == value & _LOW_BITS for value in term.values), operands[0] * 0)
+                equal: _Column = reduce(or_, [operands[0] == value & _LOW_BITS for value in term.values])
+                return equal.view(np.int8)
             case "not":
                 return 1 - operands[0]
             case "and" | "&":
@@ -177,7 +180,7 @@ class Samples:
 
     def _drawn(self, term: Term, tested: set[int]) -> _Column:
         values = [value & term.ones & _LOW_BITS for value in sorted(term.choices or tested - {0} or {1, 2})]
-        column: _Column = self._random.choice(values, self._size)
+        column: _Column = np.array(values)[self._random.integers(0, len(values), self._size)]
         column *= self._random.random(self._size) >= (self._idleness if term.kind == "result" else 0.3)
         return column
 

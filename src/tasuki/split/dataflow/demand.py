@@ -102,6 +102,11 @@ def operand_uses(use: Use) -> list[Use]:
     return uses
 
 
+def _adding(care: Facts, facts: Facts) -> Facts:
+    """Return the union, without a copy if it is one of the two."""
+    return facts if care <= facts else care if facts <= care else care | facts
+
+
 def _want_operands(use: Use, want: Callable[[Term, int, Facts], None]) -> None:
     """Call `want` with each operand that the use needs, its bits, and the packets that it is needed in."""
     bits, care, kind, operands = use.bits, use.care, use.term.kind, use.term.operands
@@ -116,12 +121,12 @@ def _want_operands(use: Use, want: Callable[[Term, int, Facts], None]) -> None:
                 want(arm, bits, care)
             return
         if operands[1].kind != "const":
-            want(operands[1], bits, care | first.support)
+            want(operands[1], bits, _adding(care, first.support))
         if last.kind != "const":
-            want(last, bits, care | first.opposite.support if first.opposite else care)
+            want(last, bits, _adding(care, first.opposite.support) if first.opposite else care)
     elif kind == "and":
         want(first, UNBOUNDED, care)
-        want(last, UNBOUNDED, care | first.support)
+        want(last, UNBOUNDED, _adding(care, first.support))
     elif kind in ("<<", ">>") and (left := plain_shift(kind, operands)) is not None:
         want(first, shifted(bits, -left), care)
     else:

@@ -5,7 +5,7 @@ of them. So no table waits for a stage on account of a value that it does not us
 """
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import cast
 
@@ -179,9 +179,9 @@ class Values:
                 item = p4.Assign(field, value) if term.glue else When(value, (p4.Assign(field, ONE),))
                 self._groups[self._waits_for[term]].append(item)
 
-    def _users(self, part: Part) -> Counter[Term]:
+    def _users(self, part: Part) -> dict[Term, int]:
         """How often each term is wanted, apart from within the actions whose results it is made of."""
-        users: Counter[Term] = Counter()
+        users: dict[Term, int] = {}
         wanted = (part.outgoing or self._flow.departure).uses()
         pending = [(use.term, 0, 1) for use in wanted]
         pending += [(term, waiting_for(u), 1) for u in part.units for term in {use.term for use in u.uses}]
@@ -190,9 +190,10 @@ class Values:
             if term not in self._uses or term in self._received:
                 continue
             if not self._waits_for[term] & inside:
-                inside, users[term] = 0, users[term] + times
+                inside, users[term] = 0, users.get(term, 0) + times
                 if users[term] > times:
                     continue
+            times = len(term.values) or 1
             for operand in self._operands[term]:
-                pending.append((operand, inside, len(term.values) or 1))
+                pending.append((operand, inside, times))
         return users

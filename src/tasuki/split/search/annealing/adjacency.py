@@ -1,6 +1,6 @@
 """The graph in the form that a walk needs: few edges, and for each unit those it would rather not leave."""
 
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 
 from tasuki.fabric.cost import without_implied_gaps
@@ -82,7 +82,7 @@ def _reduced(graph: Graph, edges: list[set[tuple[int, int]]]) -> list[list[tuple
 
 
 def _links(graph: Graph) -> list[list[tuple[int, int]]]:
-    weights: list[Counter[int]] = [Counter() for _ in graph.units]
+    weights: list[dict[int, int]] = [defaultdict(int) for _ in graph.units]
     for value in graph.problem.values:
         pairs = len(value.writers) * len(value.readers)
         if 0 < pairs <= _MOST_LINKS_PER_VALUE and (weight := _LINK_WEIGHT_PER_BIT * value.bits // pairs):
