@@ -4,7 +4,7 @@
 
 Each deployment's versions are compiled in turn, each from the last, as a leader's worker does it: the
 document is read, the program is split, and new segments and banks are loaded on trial. The last version is
-then compiled from scratch too. Times are processor time.
+then compiled from scratch too. Times are processor time. Placement begins at the draft.
 """
 
 import argparse
@@ -28,11 +28,11 @@ from tasuki.emulator.traffic import Version, read_versions
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.memo import Memos
 from tasuki.place import Network, first_limits
-from tasuki.rollout import DEFAULT_POLICY, Compiled, CompileJob
+from tasuki.rollout import DEFAULT_POLICY, Compiled, CompileJob, Draft
 from tasuki.split import Limits, Split
 
 _FEW_SEGMENTS = 2
-_KINDS = ("first", "tables", "entries", "refused")
+_KINDS = ("first", "tables: to the draft", "tables", "entries", "refused")
 
 
 @dataclass
@@ -46,16 +46,25 @@ class History:
     fresh: Split | None = None
 
 
-def compiled(version: Version, limits: Limits, last: Compiled | None) -> tuple[Compiled | Refusal, float]:
-    """Return what a worker makes of a version, and the processor time that it takes."""
+def compiled(
+    version: Version, limits: Limits, last: Compiled | None
+) -> tuple[Compiled | Refusal, float, float]:
+    """Return what a worker makes of a version, its processor time, and that until a draft that comes true."""
     name, body = version.name, version.request()
     search_s = DEFAULT_POLICY.edit_search_s if last else DEFAULT_POLICY.first_search_s
     gc.collect()
     started_s = time.process_time()
     request, _ = read_sent_request(name, body)
     job = CompileJob(name, name, 1, request.digest, limits, (last.build,) if last else (), search_s)
-    found = compile_version(job, request, last.blobs if last else {}, partial(Segment, is_on_trial=True))
-    return found, time.process_time() - started_s
+    drafted_s: dict[tuple[str, ...], float] = {}
+
+    def note(draft: Draft) -> None:
+        drafted_s[draft.build.programs] = time.process_time() - started_s
+
+    target = partial(Segment, is_on_trial=True)
+    found = compile_version(job, request, last.blobs if last else {}, target, on_draft=note if last else None)
+    cpu_s = time.process_time() - started_s
+    return found, cpu_s, drafted_s.get(found.build.programs, cpu_s) if isinstance(found, Compiled) else cpu_s
 
 
 def replay(versions: Sequence[Version], limits: Limits, *, is_cold: bool) -> History:
@@ -64,7 +73,7 @@ def replay(versions: Sequence[Version], limits: Limits, *, is_cold: bool) -> His
     memos = Memos(0 if is_cold else 1 << 30)
     for version in versions:
         with memos.of(version.name):
-            found, cpu_s = compiled(version, limits, last)
+            found, cpu_s, draft_s = compiled(version, limits, last)
         if isinstance(found, Refusal):
             history.cpu_s["refused"].append(cpu_s)
             history.refused_without_proof += not found.reasons[0].proven
@@ -72,10 +81,11 @@ def replay(versions: Sequence[Version], limits: Limits, *, is_cold: bool) -> His
         kind = "first" if last is None else "entries" if found.build.source == last.build.source else "tables"
         history.cpu_s[kind].append(cpu_s)
         if last and kind == "tables":
+            history.cpu_s["tables: to the draft"].append(draft_s)
             history.changed_segments.append(len(set(found.build.programs) - set(last.build.programs)))
         last, accepted = found, version
     if last and accepted:
-        fresh, _ = compiled(accepted, limits, None)
+        fresh, *_ = compiled(accepted, limits, None)
         history.last, history.fresh = (
             _split_of(last),
             _split_of(fresh if isinstance(fresh, Compiled) else last),
