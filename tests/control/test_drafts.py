@@ -1,13 +1,14 @@
 """A compiler's draft comes before its rows and trial loads, foretells its build, and does not change it."""
 
 from dataclasses import replace
+from itertools import islice
 
 import pytest
 
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.workload import RMT, clos
-from tests.control.test_memos import compiled, documents
+from tests.control.test_memos import compiled, documents, slight_edits
 from tests.support.cluster import body, entries, running_rig
 
 
@@ -40,6 +41,14 @@ def test_a_drafted_segment_that_fails_its_trial_gives_way_to_the_plain_split():
     built = compiled(document, None, target, drafts.append)
     [draft] = drafts
     assert set(draft.build.programs).isdisjoint(built.build.programs)
+
+
+def test_a_draft_misses_no_slight_edit():
+    last = None
+    for document in islice(slight_edits(documents("modular", 1)[0]), 8):
+        drafts = []
+        earlier, last = last and last.build.programs, compiled(document, last, on_draft=drafts.append)
+        assert (drafts[0].build.programs if drafts else earlier) == last.build.programs
 
 
 def test_a_wrong_row_is_reported_after_the_draft_as_it_is_without():
