@@ -132,6 +132,8 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
 
 def _lacking(situation: Situation, target: Release, *, naming_others: bool) -> str | None:
     """Name the switches that lack a copy, and what must happen to them."""
+    if sum(map(len, situation.hosts(target))) == sum(map(len, target.placement.copies)):
+        return None
     groups: dict[str, set[str]] = defaultdict(set)
     for segment, copy in target.copies():
         node = situation.state.node(copy.switch)

@@ -194,12 +194,18 @@ async def confirmed_leader(request: Request) -> Leader:
     raise HTTPException(307, f"The leader is at {leader}.", {"Location": location})
 
 
-async def hold_until(request: Request, has_happened: Callable[[Situation], bool]) -> RequestContext:
+async def hold_until(
+    request: Request,
+    context: RequestContext,
+    has_happened: Callable[[Situation], bool],
+    *,
+    at_most_s: float = LONGEST_HOLD_S,
+) -> RequestContext:
     """Keep a read waiting for a while, during which the tenant's other reads get its turn."""
-    context: RequestContext = request.scope["context"]
     leader = context.leader
-    await request.scope["turn"].aclose()
-    await leader.watches.until(lambda: has_happened(leader.situation()), at_most_s=LONGEST_HOLD_S)
+    if turn := request.scope.get("turn"):
+        await turn.aclose()
+    await leader.watches.until(lambda: has_happened(leader.situation()), at_most_s=at_most_s)
     return replace(context, situation=leader.situation())
 
 

@@ -7,6 +7,7 @@ from tasuki.control import views
 from tasuki.control.callers import OpenCalls
 from tasuki.control.health import Health
 from tasuki.control.http.metrics import RequestMetrics
+from tasuki.control.http.polls import Polls
 from tasuki.control.http.queues import TenantQueues
 from tasuki.control.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
@@ -29,6 +30,7 @@ class ServerContext:
         self._refusals: dict[str | None, deque[api.Refusal]] = defaultdict(
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
+        self.polls = Polls()
         self.queues = TenantQueues()
         self.open_calls = OpenCalls()
         self.machines_heard_s: dict[str, float] = {}

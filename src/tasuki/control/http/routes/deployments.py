@@ -10,6 +10,7 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.file_rows import list_chunks
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
+from tasuki.control.http.polls import LONGEST_POLL_S
 from tasuki.entries.large_files import as_sent
 from tasuki.rollout import Deployment, Situation, intent, tenancy
 
@@ -30,10 +31,15 @@ async def get_deployment(
     name: str, request: Request, context: Context, allow_stale: AllowStale = False, until_live: UntilLive = 0
 ) -> api.Deployment:
     """How far its latest version has come, and what has become of its packets."""
+    polls, found = context.server.polls, context.find(name)
+    has_ended = partial(_is_live_or_gone, found.id, until_live or found.version)
     if until_live:
-        context = await hold_until(request, partial(_is_live_or_gone, context.find(name).id, until_live))
+        await hold_until(request, context, has_ended)
+    elif polls.can_wait(context.situation, found):
+        await hold_until(request, context, has_ended, at_most_s=LONGEST_POLL_S)
     context = await context.with_fresh_counts(allow_stale=allow_stale)
-    return _view(context, context.find(name))
+    polls.note_answer(found := context.find(name))
+    return _view(context, found)
 
 
 def _is_live_or_gone(deployment: str, version: int, situation: Situation) -> bool:

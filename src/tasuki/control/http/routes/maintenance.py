@@ -78,7 +78,9 @@ async def get_maintenance(
 ) -> api.Maintenance:
     """Which switches may be powered off, and why others may not."""
     if wait:
-        context = await hold_until(request, lambda now: views.maintenance(now, name).state != "draining")
+        context = await hold_until(
+            request, context, lambda now: views.maintenance(now, name).state != "draining"
+        )
     return views.maintenance(context.situation, name)
 
 
