@@ -127,6 +127,7 @@ One that is *superseded in part* says at its top by what.
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [The leader keeps running sums, and orders its routes](decisions/running-sums-and-route-orders.md)
+- [The leader wakes only what waits](decisions/waking-only-what-waits.md)
 - [What a poll costs the leader](decisions/api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](decisions/dry-runs.md)
 - [A trace that speaks of the source](decisions/tracing-the-source.md)
