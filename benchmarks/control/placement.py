@@ -102,9 +102,11 @@ def between_machines(fabric: Fabric, bookings: Bookings) -> str:
 def submit(network: Network, bookings: Bookings, chain: Chain, figures: Figures) -> None:
     old: Placed | None = bookings.release(chain.name)
     others = {name: crossed(placement) for name, (_, placement) in bookings.placed.items()}
-    occupancy = replace(
-        bookings.occupancy(), crossings=Counter(s for switches in others.values() for s in switches)
+    crossings = Counter(switch for switches in others.values() for switch in switches)
+    routed = Counter(
+        switch for _, placement in bookings.placed.values() for switch in placement.route_entries
     )
+    occupancy = replace(bookings.occupancy(), crossings=crossings, routed=routed)
     with figures.timing():
         found = place(network, chain, occupancy, previous=old, serving=old)
     if isinstance(found, Refusal):

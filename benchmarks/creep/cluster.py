@@ -53,7 +53,7 @@ class Cluster:
         self.spent_s: dict[str, float] = defaultdict(float)
         self.counts = Counter[str]()
         self.nodes = InstantNodes(fabric, self.later, self._hear)
-        self._reconciler = Reconciler(self.network, State(), self.now_s, epoch=0, splitters=1, policy=policy)
+        self._reconciler = Reconciler(self.network, State(), self.now_s, splitters=1, policy=policy)
         self._observer = Observer(fabric.neighbours)
         self._serials = count(1)
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []

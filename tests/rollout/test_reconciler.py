@@ -26,7 +26,7 @@ def of_kind(kind, outputs) -> list:
 
 def leading(cluster: Scenario, state: State) -> tuple[Reconciler, list]:
     """Starts another leader on a state. It hears the cluster's nodes."""
-    machine = Reconciler(cluster.network, state, cluster.now_s, epoch=2, splitters=2)
+    machine = Reconciler(cluster.network, state, cluster.now_s, splitters=2)
     return machine, outputs_of(machine, reconciler.Reported(cluster.situation.observed), now_s=cluster.now_s)
 
 

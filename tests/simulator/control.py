@@ -89,7 +89,6 @@ class Leader:
             world.network,
             state,
             world.now_s + self._skew_s,
-            epoch=self.epoch,
             splitters=2,
             policy=world.policy,
         )

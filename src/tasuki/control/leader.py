@@ -161,7 +161,7 @@ class Leader:
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
         self._reconciler = Reconciler(
-            network, state, self._now_s(), epoch=term.epoch, splitters=workers.splitters, policy=policy
+            network, state, self._now_s(), splitters=workers.splitters, policy=policy
         )
         self._observe()
         self._freshness = Freshness(

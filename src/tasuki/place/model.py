@@ -306,8 +306,8 @@ class Occupancy:
     switch cannot be reprogrammed now, so it keeps its copies and takes no new one. A `stale` one
     holds only retired segments. They take no room, since they go when the switch is next reprogrammed.
 
-    Three more only steer new copies. Others' packets cross those that are `carrying`, and their bypasses
-    those in `backups`. One that is `busy` could not begin to load until another reprogramming has ended.
+    The rest only steers new copies. `routed` counts the deployments with any route over a switch, even a
+    bypass. A `busy` switch could not begin to load until another reprogramming has ended.
     `hops_per_s` says how much longer the new routes may be, for each second that their rollout is spared.
     """
 
@@ -318,8 +318,7 @@ class Occupancy:
     crossings: Mapping[str, int] = field(default_factory=dict)
     pinned: frozenset[str] = frozenset()
     stale: frozenset[str] = frozenset()
-    carrying: frozenset[str] = frozenset()
-    backups: frozenset[str] = frozenset()
+    routed: Mapping[str, int] = field(default_factory=dict)
     busy: frozenset[str] = frozenset()
     twins: Mapping[str, set[str]] = field(default_factory=dict)
     """On a crowded fabric, the switches that hold the only other copy of some segment on each switch."""

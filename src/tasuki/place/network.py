@@ -117,7 +117,7 @@ class View:
         self._absent_links = links
         self._beside: dict[str, frozenset[str]] = {}
         # Weakly, or a view that is no longer kept would hold its distances until a full collection.
-        self.distances = lru_cache(_KEPT_DISTANCES)(partial(View._find_distances, weakref.proxy(self)))
+        self.distances = lru_cache(_KEPT_DISTANCES)(partial(View.find_distances, weakref.proxy(self)))
 
         count, index = len(network.switches), network.index
         self.present = ~network.mask(nodes)
@@ -150,11 +150,14 @@ class View:
             self._beside[node] = others if others.isdisjoint(self.absent) else others - self.absent
         return self._beside[node]
 
-    def hops(self, start: str, goal: str) -> int:
-        """Counts the links of the shortest path that has any. From a switch to itself is out and back."""
+    def hops(self, start: str, goal: str, distances: Sequence[int] = ()) -> int:
+        """Counts the links of the shortest path that has any. From a switch to itself is out and back.
+
+        The goal's `distances` may be given, if they are not the usual ones.
+        """
         if start == goal and start in self.network.fabric.switches:
             return 2 if self.beside(start) else FAR
-        index, distances = self.network.index, self.distances(goal)
+        index, distances = self.network.index, distances or self.distances(goal)
         if start in self.network.fabric.switches:
             return distances[index[start]]
         return min([FAR, *(1 + distances[index[switch]] for switch in self.beside(start))])
@@ -164,22 +167,21 @@ class View:
         distances = np.array(self.distances(goal), dtype=np.float64)
         return np.where(distances < FAR, distances, np.inf)
 
-    def costs_from_all(self, goal: str, machine_hops: float = MACHINE_CHANGE_HOPS) -> Vector:
-        """Like `hops_from_all`, with `machine_hops` more for each change of machine on the way."""
-        hops = self.hops_from_all(goal)
-        if not self.network.spans_machines:
-            return hops
-        nearest = np.where(hops == hops.min(), hops, np.inf)
-        return np.minimum(nearest, self.cheapest_onward(nearest, machine_hops))
+    def cheapest_onward(self, costs: Vector, machine_hops: float, tolls: Vector | float) -> Vector:
+        """For each switch, the least cost of a way to a switch plus that switch's own, with a hop or more.
 
-    def cheapest_onward(self, costs: Vector, machine_hops: float) -> Vector:
-        """For each switch, the least cost of a way to a switch plus that switch's own, with a hop or more."""
-        link_costs = 1 + machine_hops * self._changes_machine if self.network.spans_machines else 1.0
+        Each change of machine adds `machine_hops`, and each switch that is passed through adds its toll.
+        """
+        link_costs = 1 + machine_hops * self._changes_machine if machine_hops else 1.0
         while True:
             onward = self.least_by_switch(costs[self.link_ends] + link_costs)
-            if not (onward < costs).any():
+            if not (onward + tolls < costs).any():
                 return onward
-            costs = np.minimum(costs, onward)
+            costs = np.minimum(costs, onward + tolls)
+
+    def count_beside(self, marked: Mask) -> Vector:
+        """Counts, for each switch, its neighbours that are marked."""
+        return np.asarray(self._matrix @ marked.astype(np.float32))
 
     def least_by_switch(self, by_link: Vector) -> Vector:
         """For each switch, the least value among the links that start there. Links are the last axis."""
@@ -196,8 +198,13 @@ class View:
     def _islands(self) -> list[int]:
         return list(connected_components(self._matrix, connection="strong")[1].tolist())
 
-    def _find_distances(self, goal: str, avoiding: frozenset[str] = frozenset()) -> Sequence[int]:
-        """Searches breadth first, with one product of a matrix and a vector for each hop."""
+    def find_distances(
+        self, goal: str, avoiding: frozenset[str] = frozenset(), through: Mask | None = None
+    ) -> Sequence[int]:
+        """Searches breadth first, with one product of a matrix and a vector for each hop.
+
+        If some switches are marked to pass `through`, any other can only be a path's end.
+        """
         unreached = self.present & ~self.network.mask(avoiding)
         distances = np.full(len(self.present), FAR, dtype=np.int32)
         is_switch = goal in self.network.fabric.switches
@@ -210,7 +217,9 @@ class View:
             unreached &= ~frontier
             if not unreached.any():
                 break
-            frontier = (self._matrix @ frontier.astype(np.float32) > 0) & unreached
+            if through is not None and hops:
+                frontier &= through
+            frontier = (self.count_beside(frontier) > 0) & unreached
             hops += 1
         # Indexing a memoryview gives a plain int, and is several times faster than indexing an array.
         return distances.data

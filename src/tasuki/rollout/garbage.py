@@ -6,6 +6,7 @@ fabric at rest, an edit of entries and a refusal reprogram nothing.
 
 from collections import Counter
 
+from tasuki.rollout.frequent_editors import kept_switches
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.plans import unsettled_deployments
 from tasuki.rollout.room import (
@@ -24,7 +25,7 @@ def stale_to_collect(situation: Situation) -> list[str]:
         return []
     if paid_for := stale_switches(state, among=set[str]().union(*situation.memory.orders.waves)):
         return sorted(paid_for)
-    stale = sorted(filter(situation.in_service, stale_switches(state)))
+    stale = sorted(filter(situation.in_service, stale_switches(state) - kept_switches(situation)))
     stale.sort(key=lambda switch: state.node(switch).pipeline.number)
     if len(stale) <= policy.stale_kept_for_undo:
         return []

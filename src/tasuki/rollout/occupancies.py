@@ -66,8 +66,7 @@ def _occupancy(
         crossings=crossings,
         pinned=frozenset(pinned & switches),
         stale=frozenset(stale_switches(state) & switches),
-        carrying=frozenset(_by_carrier(plans).keys() & switches),
-        backups=frozenset(_by_backup(plans).keys() & switches),
+        routed=_only(switches, _counted(_by_routed_node(plans))),
         busy=frozenset(_busy(situation) & switches),
     )
 
@@ -92,13 +91,7 @@ def _by_primary_switch(plan: Plan) -> Mapping[str, bool]:
 
 
 @inverted
-def _by_carrier(plan: Plan) -> Mapping[str, bool]:
-    reserved = (release.carrying for release in plan.releases[-1:])
-    return dict.fromkeys(chain(*reserved, *(routing.carrying for routing in _in_use(plan))), True)
-
-
-@inverted
-def _by_backup(plan: Plan) -> Mapping[str, bool]:
+def _by_routed_node(plan: Plan) -> Mapping[str, bool]:
     reserved = (release.placement.route_entries for release in plan.releases[-1:])
     return dict.fromkeys(chain(*reserved, *(routing.lasting for routing in _in_use(plan))), True)
 

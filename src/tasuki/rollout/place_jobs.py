@@ -8,7 +8,7 @@ from tasuki.place import (
     Placement,
     each_copy,
 )
-from tasuki.rollout import crowding, intent
+from tasuki.rollout import crowding, frequent_editors, intent
 from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.growth import reserve_faults
 from tasuki.rollout.hardware.misfits import misfits
@@ -135,6 +135,8 @@ def place_job(
         situation = situation.draft()  # The paused release has no traffic, so it pins none of its switches.
         situation.update_deployment(known, target=known.serving)
     room = occupancy(situation, besides=deployment)
+    if not frequent_editors.is_edited_often(situation, known):
+        room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
     return PlaceJob(
         chain,
         replace(room, pinned=room.pinned | undrainable, hops_per_s=_hops_per_s(situation.policy, move)),

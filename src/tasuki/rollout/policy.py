@@ -127,6 +127,9 @@ class Policy:
     edit_hops_per_s: float = 40.0
     move_hops_per_s: float = 4.0
     """A placement may take this many more hops for each second that its rollout is spared."""
+    frequent_edits: int = 3
+    frequent_within_s: float = 60.0
+    """Switches are kept for a deployment with that many edits within this time: see `frequent_editors.py`."""
     most_splits: int = 8
     arrivals_when_crowded: int = 8
     carving_search_s: float = 0.8
@@ -164,8 +167,9 @@ class Policy:
     # Upkeep
 
     improving_generations_per_s: float = 2.0
+    shortening_generations_per_s: float = 1.0
     tidying_generations_per_s: float = 0.1
-    """The budgets of better splits, and of shorter routes and garbage collection each: see `budget.py`."""
+    """The budgets of better splits, of shorter routes, and of garbage collection: see `budget.py`."""
     edits_before_upkeep_yields: int = 4
     """Upkeep begins no rollout while so many edits are on their way, for `stalled_after_s` at most."""
     improve_search_s: float = 12.0
@@ -182,12 +186,15 @@ class Policy:
     compact_every_s: float = 2.0
     compact_again_after_s: float = 300.0
     """While too few switches are idle, one segment is tried that often for a move into scraps."""
-    shorten_every_s: float = 10.0
-    shorten_after_s: float = 60.0
+    shorten_every_s: float = 2.5
+    shorten_after_s: float = 20.0
     """One deployment is looked at that often, and moved for shorter routes if its release is this old."""
     worthwhile_hops: float = 1.5
     worthwhile_hops_share: float = 0.15
     """Shorter routes must save that many hops, and this share of them."""
+    pool_share: float = 0.25
+    hops_for_a_freed_switch: float = 0.8
+    """While under that share of the switches carry no route, each that a move frees is worth these hops."""
 
     # Changes of the fabric, and upgrades
 

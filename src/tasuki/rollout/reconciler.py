@@ -230,7 +230,6 @@ class Reconciler:
         state: State,
         now_s: float,
         *,
-        epoch: int,
         splitters: int,
         policy: Policy = DEFAULT_POLICY,
     ) -> None:
@@ -244,7 +243,7 @@ class Reconciler:
         self._memory = Memory()
         self._situation = Situation(network, state, self._observed, now_s, policy, self._memory)
         self._admission = Admission(self.situation, splitters)
-        self._upkeep = Upkeep(self.situation, self._admission, splitters, epoch)
+        self._upkeep = Upkeep(self.situation, self._admission, splitters)
         self._configs = NodeConfigs(network.fabric)
         self._outputs: list[Output] = []
         self._logged_faults: set[tuple[str | None, str]] = set()

@@ -17,9 +17,9 @@ from tasuki.rollout.admission import Admission
 from tasuki.rollout.budget import Budget, generations_to_reprogram
 from tasuki.rollout.indexed import mapped
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
-from tasuki.rollout.place_jobs import Move, find_placement, place_move
+from tasuki.rollout.place_jobs import Move, find_placement
 from tasuki.rollout.searches import Searches, gain
-from tasuki.rollout.shortening import is_less_safe, release_at_rest, shortening
+from tasuki.rollout.shortening import Shortening, find_shorter, is_less_safe, release_at_rest
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State, version_key
 from tasuki.rollout.submissions import Subject
@@ -69,9 +69,7 @@ _STILL_SEEKING = Refusal((Reason("rollout", "No other placement has been found y
 class Upkeep:
     """One leader's memory of this work. A deployment has one move and one search under way at most."""
 
-    def __init__(
-        self, now: Callable[[], Situation], admission: Admission, splitters: int, epoch: int
-    ) -> None:
+    def __init__(self, now: Callable[[], Situation], admission: Admission, splitters: int) -> None:
         self._now = now
         self._admission = admission
         self._most_searches = max(1, splitters // _SPLITTERS_FOR_A_SEARCH)
@@ -86,11 +84,9 @@ class Upkeep:
         self._splits_again: dict[str, _Failures] = {}
         self._tried_to_spread: dict[str, Hashable] = {}
         self._improving_budget, self._shortening_budget = Budget(), Budget()
-        self._last_shortened_s = now().now_s
+        self._shortening = Shortening(now().now_s)
         self._looked_at_all_s = -float("inf")
         self._compaction, self._compacting_budget = crowding.Compaction(), Budget()
-        # A new leader would otherwise begin with the same deployments as the last one did.
-        self._turn_to_shorten = epoch
 
     def due(self) -> Iterator[Procedure[None]]:
         """Yield the work that should begin now."""
@@ -443,17 +439,10 @@ class Upkeep:
     # Shorter routes
 
     def _next_to_shorten(self, situation: Situation) -> str | None:
-        is_too_soon = 0 <= situation.now_s - self._last_shortened_s < situation.policy.shorten_every_s
-        if is_too_soon or not (
-            situation.state.deployments and self._shortening_budget.allows(situation.now_s)
-        ):
+        if self._moving or not self._shortening_budget.allows(situation.now_s):
             return None
-        self._last_shortened_s = situation.now_s
-        self._turn_to_shorten += 1
-        names = sorted(situation.state.deployments)
-        name = names[self._turn_to_shorten % len(names)]
-        is_busy = self._moving or self._are_edits_crowding()
-        return name if not is_busy and release_at_rest(situation, name) else None
+        name = self._shortening.next_due(situation)
+        return name if name and not self._are_edits_crowding() else None
 
     def _shorten(self, name: str) -> Procedure[None]:
         """Try once. If the gate turns the placement back, others are busy and come first."""
@@ -461,12 +450,11 @@ class Upkeep:
         old = release_at_rest(situation, name)
         if old is None:
             return
-        move = Move(old, situation.switches_to_avoid(), loosely=True)
-        new = yield from in_worker(situation, partial(place_move, name, move))
-        if isinstance(new, Placement) and (why := shortening(old, new, situation.policy)):
+        if found := (yield from in_worker(situation, partial(find_shorter, name, old))):
+            new, why = found
             decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
             outcome = yield from self._admission.candidates.accept(name, decide)
-            per_s = situation.policy.tidying_generations_per_s
+            per_s = situation.policy.shortening_generations_per_s
             self._shortening_budget.spend(self._now().now_s, _cost(outcome, name), per_s=per_s)
 
 

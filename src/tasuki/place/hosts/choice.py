@@ -15,8 +15,9 @@ from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
 from tasuki.place.hosts.room import Room
 from tasuki.place.model import Chain, Copies, Copy
-from tasuki.place.network import FAR, MACHINE_CHANGE_HOPS, Vector, View
+from tasuki.place.network import FAR, Vector, View
 from tasuki.place.routes import Traffic
+from tasuki.place.transit import Transit
 
 _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
@@ -89,12 +90,13 @@ class Chooser:
         self._kept = kept
         self._tactics = tactics
         self._scale = _PRICE_WHEN_HOPS_BIND if tactics.hops_bind else 1.0
-        self._machine_hops = 0.0 if tactics.hops_bind else MACHINE_CHANGE_HOPS
         self._traffic = Traffic(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
         self._second_wave = np.zeros(len(self._network.switches))
-        self._mean_ends = mean_ends(view, self._traffic, self._traffic.mbps)
-        self._reachable = np.isfinite(mean_ends(view, self._traffic, {}).arrival)
+        kept_hosts = (copy.switch for copies in kept for copy in copies)
+        self._transit = Transit(view) if tactics.hops_bind else Transit.of(view, chain, kept_hosts)
+        self._mean_ends = mean_ends(self._transit, self._traffic, self._traffic.mbps)
+        self._reachable = np.isfinite(mean_ends(self._transit, self._traffic, {}).arrival)
 
     def choose(self) -> Copies | Shortage:
         """Lays the chains that carry traffic, and then adds spares until each segment has enough copies."""
@@ -135,7 +137,7 @@ class Chooser:
             host = self._take_best(segment, arrival + price(segment) + onward[step])
             if host is None:
                 return Shortage(segment, len(self._copies[segment]))
-            arrival = self._view.costs_from_all(host, self._machine_hops)
+            arrival = self._transit.costs_from_all(host)
             arrival[self._network.index[host]] = 2 if self._view.beside(host) else np.inf
         for shard in self._chain.forks.further_shards:
             if self._take_best(shard, price(shard) + self._hops_by_way_of(shard)) is None:
@@ -158,7 +160,7 @@ class Chooser:
         """For each segment and each switch that might run it, the least that the rest would cost."""
         costs = [departure]
         for price in reversed(prices[1:]):
-            costs.append(self._view.cheapest_onward(price + costs[-1], self._machine_hops))
+            costs.append(self._transit.cheapest_onward(price + costs[-1]))
         return costs[::-1]
 
     def _price_in_chain(self, segment: int) -> Vector:
@@ -217,7 +219,11 @@ class Chooser:
 
     def _add_spare(self, segment: int) -> bool:
         """Takes a spare copy near the hosts before and after, so that a bypass is short."""
-        nearness = _SPARE_ON_HUB * self._prices.hub + self._prices.spare_hop * self._hops_by_way_of(segment)
+        nearness = (
+            self._prices.spare_rent
+            + _SPARE_ON_HUB * self._prices.hub
+            + self._prices.spare_hop * self._hops_by_way_of(segment)
+        )
         costs = self._spare_price(segment) + self._scale * nearness
         return self._take_best(segment, costs) is not None
 
@@ -226,9 +232,9 @@ class Chooser:
         (arrival, departure), span = self._mean_ends, self._chain.forks.beside(segment)
         if span.start:
             before = self._chain.forks.beside(span.start - 1).start
-            arrival = self._view.costs_from_all(self._copies[before][0].switch, self._machine_hops)
+            arrival = self._transit.costs_from_all(self._copies[before][0].switch)
         if span.stop < len(self._copies):
-            departure = self._view.costs_from_all(self._copies[span.stop][0].switch, self._machine_hops)
+            departure = self._transit.costs_from_all(self._copies[span.stop][0].switch)
         return arrival + departure
 
     def _take_best(self, segment: int, costs: Vector) -> str | None:

@@ -7,6 +7,7 @@ import numpy as np
 
 from tasuki.place.network import FAR, Vector, View
 from tasuki.place.routes import Traffic
+from tasuki.place.transit import Transit
 
 _MOST_PROFILES = 24
 _MEAN_AS_TIE_BREAK = 0.01
@@ -22,7 +23,7 @@ class Ends(NamedTuple):
     departure: Vector
 
 
-def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
+def mean_ends(transit: Transit, traffic: Traffic, mbps: Mbps) -> Ends:
     """Averages the hops over the ports, weighted by this demand. Where there is none, all count alike."""
     sent = {port: sum(demands.values()) for port, demands in mbps.items() if demands}
     received: dict[int, float] = {}
@@ -31,7 +32,7 @@ def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
             received[to_port] = received.get(to_port, 0.0) + amount
 
     def mean(weights: Mapping[int, float]) -> Vector:
-        hops = [view.costs_from_all(traffic.endpoints[port]) for port in weights]
+        hops = [transit.costs_from_all(traffic.endpoints[port]) for port in weights]
         return np.asarray(np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()]))
 
     every = dict.fromkeys(traffic.endpoints, 1.0)
@@ -44,7 +45,7 @@ def worst_ends(view: View, traffic: Traffic, mbps: Mbps) -> Iterator[Ends]:
     The longest route is not a sum of a term for the first host and one for the last. But it is once the
     first host's *profile*, its distance from each sending port, is fixed, and good profiles are few.
     """
-    mean = mean_ends(view, traffic, mbps)
+    mean = mean_ends(Transit(view), traffic, mbps)
     hops = {port: view.hops_from_all(name) for port, name in traffic.endpoints.items()}
     senders = [port for port, row in mbps.items() if row]
     if not senders:

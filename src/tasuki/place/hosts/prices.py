@@ -5,6 +5,7 @@ from functools import lru_cache
 
 import numpy as np
 
+from tasuki.place.hosts import pool
 from tasuki.place.hosts.room import Room, Site, largest_share, totals, totals_in_use
 from tasuki.place.model import ChainSegment
 from tasuki.place.network import Mask, Network, Vector
@@ -19,13 +20,9 @@ _CROSSING_AT_FIRST = 0.1
 _CROSSING_IN_AN_EDIT = 1.5
 _CROSSING_IN_A_MOVE = 0.3
 _IDLENESS_IN_A_MOVE = 0.1
-_DETOURING_OTHERS = 3.0
-_DETOUR_S = 0.15
 _LONGEST_WAIT = 60.0
-_SHRINKING_THE_POOL = 1.0
 _BUSY = 8.0
 _SECOND_WAVE = 1.5
-_SMALLEST_POOL = 48
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
 _HEADROOM = 2.0
@@ -50,8 +47,8 @@ class Prices:
     A chain that is placed `loosely` frees a switch for each that it takes, and nobody waits for it, so it
     pays less. `hub` is the part of `base` that keeps well-connected switches for the chains that they
     shorten. Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave, and pay
-    `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it, and
-    `shared_risk` for a machine, and again for a domain, that it shares with another copy.
+    `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it,
+    `spare_rent`, and `shared_risk` for a machine, and again for a domain, that it shares with another copy.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
@@ -63,13 +60,16 @@ class Prices:
             per_crossing, idleness_weight = _CROSSING_IN_A_MOVE, _IDLENESS_IN_A_MOVE
         else:
             per_crossing, idleness_weight = _CROSSING_IN_AN_EDIT if site.serving else _CROSSING_AT_FIRST, 1.0
-        self.base = self.hub + per_crossing * np.sqrt(_crossings(site)) + idleness_weight * _idleness(site)
         self.second_wave, busy = _SECOND_WAVE, 0.0
-        if not loosely and _has_a_pool(site):
-            self.base += _detours(site) if site.serving else _shrinking_the_pool(site)
+        detours = per_crossing * np.sqrt(_crossings(site))
+        self._rent = self.spare_rent = np.zeros(len(network.switches))
+        if pool.exists(site):
+            detours = pool.detours(site, loosely=loosely)
+            self._rent, self.spare_rent = pool.rents(site, loosely=loosely)
             self.second_wave = busy = _BUSY
         elif not loosely and site.serving and site.is_crowded:
             self.second_wave = busy = _BUSY
+        self.base = self.hub + detours + idleness_weight * _idleness(site) + self._rent
         self.twins = site.occupancy.twins
         hops_per_s, outage_s = site.occupancy.hops_per_s, _outages_s(site)
         shortest_s = outage_s[site.programmable].min(initial=outage_s.max())
@@ -98,7 +98,7 @@ class Prices:
                 yield uplinks
 
     def of_copy(self, room: Room, segment: ChainSegment, surcharge: Vector | float = 0.0) -> Vector:
-        """Prices a copy on each switch: nothing where one serves already, and infinity where none can fit."""
+        """Prices a copy on each switch: only rent where one serves, and infinity where none can fit."""
         beside, instead = room.fullness(segment), room.fullness(segment, evicting=True)
         tightness = room.in_use() * np.minimum(beside, 1) ** 4
         price = self.base + surcharge + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
@@ -108,8 +108,7 @@ class Prices:
         if self._site.must_save_switches:
             price[~room.being_loaded()] += _PINNING
         price = np.where(instead <= 1, price + self._displacing[segment.id], np.inf)
-        price[room.serving_hosts(segment)] = 0
-        return price
+        return np.where(room.serving_hosts(segment), self._rent, price)
 
 
 @lru_cache(maxsize=4)
@@ -132,31 +131,9 @@ def _crossings(site: Site) -> Vector:
     return crossings
 
 
-def _has_a_pool(site: Site) -> bool:
-    """Whether there is a choice of switches that carry nothing. Without one, hops and room matter more."""
-    unused = site.programmable & ~site.network.mask(site.occupancy.crossings)
-    return bool(unused.sum() >= _SMALLEST_POOL)
-
-
 def _outages_s(site: Site) -> Vector:
     network = site.network
     return np.asarray(np.array([model.reprogram_ms / 1000 for model in network.models])[network.model_of])
-
-
-def _detours(site: Site) -> Vector:
-    """Prices the detours that a rollout would wait for. A switch that no route crosses is loaded at once."""
-    network, others = site.network, site.occupancy
-    crossed = others.backups.union(site.serving[1].route_entries if site.serving else ())
-    waiting = others.hops_per_s * _DETOUR_S * network.mask(crossed)
-    return np.asarray(waiting + _DETOURING_OTHERS * network.mask(others.carrying))
-
-
-def _shrinking_the_pool(site: Site) -> Vector:
-    """Prices, for a first version, the switches that no route crosses. Later edits are quickest on those."""
-    network, others = site.network, site.occupancy
-    uplinks = (network.fabric.neighbours.get(port.endpoint, ()) for port in site.chain.service.ports)
-    is_running = others.hops_per_s > 0
-    return np.asarray(is_running * _SHRINKING_THE_POOL * ~network.mask(others.backups.union(*uplinks)))
 
 
 def _idleness(site: Site) -> Vector:

@@ -140,9 +140,10 @@ class EcmpRouter:
         """Routes through the nearest copies, and chooses again if full links lengthen a leg."""
         lengths: dict[Link, int] = {}
         most_tails = 0
+        fewest = self._finder.transit.hops if margin.spares else self._view.hops
 
         def hops(start: str, goal: str) -> int:
-            return lengths.get((start, goal)) or self._view.hops(start, goal)
+            return lengths.get((start, goal)) or fewest(start, goal)
 
         while stops := self._nearest_stops(port, hops):
             tails = self._tails(port, stops[-1])
@@ -156,7 +157,10 @@ class EcmpRouter:
             for ends, mbps in wanted:
                 admits = self._ledger.admits(share * mbps, margin, pending)
                 leg = self._finder.find(
-                    *ends, admits=admits, most_hops=self._view.hops(*ends) + margin.worth_hops
+                    *ends,
+                    admits=admits,
+                    most_hops=fewest(*ends) + margin.worth_hops,
+                    is_courteous=margin.spares,
                 )
                 if leg is None or len(leg) - 1 > hops(*ends):
                     lengths[ends] = len(leg) - 1 if leg else FAR
@@ -192,12 +196,17 @@ class EcmpRouter:
         self, hosts: Sequence[str], ends: Link, mbps: float, margin: Margin, laid: Load
     ) -> tuple[Path, Path, Loads] | None:
         """Returns legs to the nearest of some hosts and on from there, and `laid` with their load."""
-        (start, goal), hops = ends, self._view.hops
+        (start, goal), hops = ends, self._finder.transit.hops if margin.spares else self._view.hops
         for host in sorted(hosts, key=lambda host: hops(start, host) + hops(host, goal)):
             load, legs = dict(laid), []
             for pair in ((start, host), (host, goal)):
                 admits = self._ledger.admits(mbps, margin, load)
-                if leg := self._finder.find(*pair, admits=admits, most_hops=hops(*pair) + margin.worth_hops):
+                if leg := self._finder.find(
+                    *pair,
+                    admits=admits,
+                    most_hops=hops(*pair) + margin.worth_hops,
+                    is_courteous=margin.spares,
+                ):
                     add_load(load, leg, mbps)
                     legs.append(leg)
             if len(legs) == 2:

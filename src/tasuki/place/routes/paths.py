@@ -4,13 +4,14 @@ import heapq
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
 from functools import cache, partial
 from itertools import pairwise
 from typing import NamedTuple
 
 from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy
 from tasuki.place.network import FAR, Network, View
+from tasuki.place.transit import COURTESY_HOPS, Transit
 
 Path = tuple[str, ...]
 Link = tuple[str, str]
@@ -130,13 +131,14 @@ _NO_OBSTACLES = Obstacles()
 
 
 class Pathfinder:
-    """Reuses the paths it knows, then searches the `footprint`, and only then the whole network.
+    """Reuses the paths it knows, then searches the `footprint`, its `transit`, and last the whole network.
 
     That order keeps a generation on few switches and few entries, and is also the order of cost.
     """
 
-    def __init__(self, view: View, chain: Chain, occupancy: Occupancy) -> None:
+    def __init__(self, view: View, chain: Chain, occupancy: Occupancy, hosts: Iterable[str]) -> None:
         self.view = view
+        self.transit = Transit.of(view, chain, hosts)
         self.footprint: set[str] = set()
         self.entries_are_scarce = entries_are_scarce(view.network, chain, occupancy)
         self._occupancy = occupancy
@@ -175,26 +177,33 @@ class Pathfinder:
         slack_hops: int = 0,
         most_hops: int = FAR,
         most_visits: int = FAR,
+        is_courteous: bool = True,
     ) -> Path | None:
         """Finds a path of one link or more, whose links pass the test `admits`.
 
         It may be `slack_hops` longer than need be, to stay in the footprint, and never longer than
-        `most_hops`. The search gives up after looking beyond `most_visits` switches.
+        `most_hops`. The search gives up after looking beyond `most_visits` switches. Unless it
+        `is_courteous`, it takes no extra hop to keep to its `transit`.
         """
         fewest = self.view.hops(start, goal)
         if fewest >= FAR or goal in obstacles.nodes:
             return None
         query = _Query(start, goal, obstacles, admits, most_hops)
+        enough = slack_hops + (self.transit.hops(start, goal) if is_courteous else fewest)
         near = self._known_path(query)
-        if near is None or len(near) - 1 > fewest + slack_hops:
-            near = near or self._search(query, self.footprint, FAR)
-            if near is None or len(near) - 1 > fewest + slack_hops:
-                shorter = query._replace(most_hops=len(near) - 2) if near else query
-                near = self._search(shorter, None, most_visits) or near
-            elif self._machines and not slack_hops and self.view.network.machine_changes(near) > 1:
-                near = self._search(query._replace(most_hops=fewest), None, most_visits) or near
-            if near:
-                self.remember(near)
+        if _is_within(near, enough):
+            return near
+        near, transit = near or self._search(query, self.footprint), self.transit.switches
+        if near and _is_within(near, enough):
+            if self._machines and not slack_hops and self.view.network.machine_changes(near) > 1:
+                near = self._search(query._replace(most_hops=enough), transit, most_visits) or near
+        elif transit:
+            near = self._search(query.shorter_than(near), transit) or near
+            enough = slack_hops + fewest + is_courteous * COURTESY_HOPS
+        if not _is_within(near, enough):
+            near = self._search(query.shorter_than(near), None, most_visits) or near
+        if near:
+            self.remember(near)
         return near
 
     def closest(self, start: str, goal: str, obstacles: Obstacles) -> Path | None:
@@ -229,7 +238,7 @@ class Pathfinder:
     def find_with_room(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
         """A path that spares the others' backups, or else one with room for this load, or else any."""
         for margin in (SPARING, Margin()):
-            most_hops = self.view.hops(start, goal) + margin.worth_hops
+            most_hops = self.transit.hops(start, goal) + margin.worth_hops
             if path := self.find(start, goal, admits=ledger.admits(mbps, margin, {}), most_hops=most_hops):
                 return path
         return self.find(start, goal)
@@ -247,7 +256,7 @@ class Pathfinder:
                 return path
         return None
 
-    def _search(self, query: "_Query", within: set[str] | None, most_visits: int) -> Path | None:
+    def _search(self, query: "_Query", within: Set[str] | None, most_visits: int = FAR) -> Path | None:
         """Searches greedily towards the goal (weighted A*), among the switches `within` or else all.
 
         A spine has hundreds of neighbours, and few lead towards the goal. So a switch's other neighbours
@@ -260,7 +269,8 @@ class Pathfinder:
             last_steps.add(start)
         if not any(allows((node, goal)) for node in last_steps):
             return None
-        index, distances, machines = view.network.index, view.distances(goal), self._machines
+        index, machines = view.network.index, self._machines
+        distances = (self.transit if within and within is self.transit.switches else view).distances(goal)
         heap: list[tuple[float, float, Path, Collection[str]]] = [(0.0, 0.0, (start,), ())]
         closed = {goal, *obstacles.nodes} - {start}
         while heap and most_visits:
@@ -296,12 +306,16 @@ class Pathfinder:
     def _link_metric(self, switch: str) -> float:
         """Works out what a hop to this switch costs beyond the hop itself."""
         # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
-        metric = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_METRIC
+        metric = 0.0 if switch in (self.transit.switches or self._occupancy.stages) else _IDLE_SWITCH_METRIC
         metric += _SCATTER_METRIC * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
         if self.most_entries(switch) < self._entries_wanted:
             metric += _CROWDED_SWITCH_METRIC
         self._metrics[switch] = metric
         return metric
+
+
+def _is_within(path: Path | None, hops: int) -> bool:
+    return path is not None and len(path) - 1 <= hops
 
 
 class _Query(NamedTuple):
@@ -310,6 +324,9 @@ class _Query(NamedTuple):
     obstacles: Obstacles
     admits: Callable[[Link], bool] | None
     most_hops: int
+
+    def shorter_than(self, path: Path | None) -> "_Query":
+        return self._replace(most_hops=len(path) - 2) if path else self
 
     def link_test(self) -> Callable[[Link], bool]:
         """Returns a test of whether the path may take a link."""

@@ -132,7 +132,7 @@ class _Draft:
         self._capacity_mbps = view.network.fabric.capacity_mbps
         self._traffic = Traffic(chain)
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
-        self._finder = Pathfinder(view, chain, occupancy)
+        self._finder = Pathfinder(view, chain, occupancy, (host for row in hosts for host in row))
         self._replications: list[Replication | None] = []
         self._load: Loads = {}
         self._cells_only_load: Loads = {}
@@ -369,7 +369,7 @@ class _Draft:
         if not moves and not pickups:
             return []
         alive = self._view.network.without(Outage(outage.nodes, outage.links))
-        finder = Pathfinder(alive, self._chain, self._occupancy)
+        finder = Pathfinder(alive, self._chain, self._occupancy, graph.nodes())
         finder.footprint.update(graph.nodes())
         pick_up(
             graph, finder, outage.draining, self._traffic.endpoints, pickups, self._chain.stateful_segments
