@@ -26,6 +26,7 @@ from tasuki.rollout import (
     Caller,
     Compiled,
     CompileJob,
+    Draft,
     Observer,
     Policy,
     Receipt,
@@ -189,6 +190,8 @@ class Cluster:
     def _solve(self, ticket: int, job: reconciler.Job) -> tuple[object, float]:
         """Return a job's outcome, and after how long that comes."""
         match job:
+            case CompileJob(takes_a_draft=True) if ticket in self._submitted:
+                return Draft(self._submitted[ticket], {}), 0.0
             case CompileJob():
                 build = self._submitted.pop(ticket, None)
                 no_other = Refusal((Reason("unsupported", "Splits are made beforehand.", proven=True),))

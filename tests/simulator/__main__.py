@@ -6,6 +6,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
+from tests.simulator.backbone import BackboneWorld
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.crowded import CrowdedWorld
 from tests.simulator.interruptions import InterruptedWorld
@@ -27,6 +28,7 @@ WORLDS = {
     "writes": (WritingWorld, "tenants also write entries"),
     "copies": (CopyingWorld, "they write, and programs make copies and passes"),
     "crowded": (CrowdedWorld, "few switches are idle, and segments are carved"),
+    "backbone": (BackboneWorld, "108 switches, where edits are loaded as soon as hosts are chosen"),
     "paths": (ReturningWorld, "each packet that has a path must arrive"),
     "lasting": (LastingWorld, "faults do not heal, and racks may be idle"),
     "silence": (SilentWorld, "a machine falls silent, may be given up, and returns"),

@@ -36,7 +36,7 @@ from tasuki.place.model import (
     single_failures,
 )
 from tasuki.place.network import FAR, Network
-from tasuki.place.placing import place, thorough_ms
+from tasuki.place.placing import likely_copies, place, thorough_ms
 from tasuki.place.routes import route
 from tasuki.place.routes.reasons import pairs_without_an_endpoint
 
@@ -68,6 +68,7 @@ __all__ = [
     "gate",
     "is_overloaded",
     "lacks_room",
+    "likely_copies",
     "limits_for_giving_way",
     "make_room",
     "most_route_entries",

@@ -322,6 +322,8 @@ class Occupancy:
     busy: frozenset[str] = frozenset()
     twins: Mapping[str, set[str]] = field(default_factory=dict)
     """On a crowded fabric, the switches that hold the only other copy of some segment on each switch."""
+    loaded: Mapping[str, list[str]] = field(default_factory=dict)
+    """By segment, the stale switches that hold it or are being loaded with it, and need no further outage."""
     is_filling_up: bool = False
     """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0

@@ -7,9 +7,19 @@ from itertools import product
 from tasuki.fabric import Reason, Refusal, StageUse, sum_stage_use
 from tasuki.place import blockers
 from tasuki.place.gate import gate, unreported_failures
-from tasuki.place.hosts import Prices, Site
+from tasuki.place.hosts import Prices, Shortage, Site
 from tasuki.place.limits import lacks_room
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Claim, Occupancy, Outage, Placed, Placement, each_copy
+from tasuki.place.model import (
+    TOLERANCE_MBPS,
+    Chain,
+    Claim,
+    Copies,
+    Occupancy,
+    Outage,
+    Placed,
+    Placement,
+    each_copy,
+)
 from tasuki.place.network import FAR, Network, View
 from tasuki.place.search import Effort, QuickSearch, search_thoroughly
 
@@ -50,6 +60,16 @@ def place(
     return search(
         site, seed, Effort(math.inf), loosely=loosely, thorough=thorough and not loosely, may_repack=True
     )
+
+
+def likely_copies(
+    network: Network, chain: Chain, occupancy: Occupancy, *, serving: Placed | None, avoid: frozenset[str]
+) -> Copies | None:
+    """Returns the copies that `place` would try first, in a fraction of its time. No route is sought."""
+    site = Site(network, chain, occupancy, serving=serving, avoid=avoid)
+    quick = QuickSearch(site, Prices(site), 0, Effort(math.inf), apart=_should_keep_copies_apart(site))
+    copies = quick.first_choice(next(views_to_try(site)))
+    return None if isinstance(copies, Shortage) else copies
 
 
 def search(

@@ -88,7 +88,7 @@ class Admission:
 
         def store_from_a_draft(unfinished: Unfinished) -> Procedure[State | None]:
             decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
-            return unfinished.store(self.placer, subject, decide)
+            return unfinished.store(self._now(), self.placer, subject, decide)
 
         self._tenants_by_name[name] = submission.caller.tenant
         newcomers = self._now().memory.newcomers

@@ -163,7 +163,7 @@ class Candidates:
         name, granted = candidate.after.id, rehearsal.grants(outlook)
         number = next(self._turns)
 
-        def store(verdict: Rehearsed, ordered: loading_first.Orders, situation: Situation) -> State | Refusal:
+        def store(verdict: Rehearsed, ordered: frozenset[str], situation: Situation) -> State | Refusal:
             is_overtaken = situation.state.deployments.get(name) != candidate.before
             is_withdrawn = self._by_deployment.get(name) is not candidate
             if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
@@ -194,13 +194,14 @@ class Candidates:
             if self._by_deployment.get(name) is candidate:
                 del self._by_deployment[name]
 
-    def _load_first(self, candidate: Candidate) -> Procedure[loading_first.Orders]:
-        """Have the switches that an edit lacks reprogrammed at once, if they are idle. Return the orders."""
+    def _load_first(self, candidate: Candidate) -> Procedure[frozenset[str]]:
+        """Have the switches that an edit lacks reprogrammed at once, if they are idle. Return those."""
         subject = candidate.after, candidate.release
-        orders = loading_first.possible_orders(self._now(), *subject) if candidate.is_an_edit else {}
-        if orders and isinstance((yield from commit(partial(loading_first.give_orders, *subject))), State):
-            return orders
-        return {}
+        if not candidate.is_an_edit:
+            return frozenset()
+        if loading_first.possible_orders(self._now(), *subject):
+            yield from commit(partial(loading_first.give_orders, *subject))
+        return loading_first.under_way(self._now(), candidate.release)
 
 
 def were_all_accepted(rivals: Sequence[Candidate]) -> Procedure[bool]:

@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
-from tasuki.rollout import crowding, intent
+from tasuki.rollout import crowding, hosts_first, intent
 from tasuki.rollout.jobs import Compiled, Draft, ForBlobs, Procedure
 from tasuki.rollout.making_room import Decide
 from tasuki.rollout.placing import Placer
@@ -30,8 +30,7 @@ def is_worth_a_draft(situation: Situation, subject: Subject) -> bool:
     known = situation.state.deployments.get(subject.deployment)
     if known is None or known.paused or known.serving != known.target:
         return False
-    is_tight = crowding.is_crowded(situation) or crowding.lacks_idle_switches(situation)
-    return not (is_tight or intent.is_leaving(situation, subject.name))
+    return not (crowding.lacks_idle_switches(situation) or intent.is_leaving(situation, subject.name))
 
 
 class Unfinished:
@@ -41,7 +40,9 @@ class Unfinished:
         self._draft, self._compile_on = draft, compile_on
         self._outcome: Compiled | Refusal | TasukiError | None = None
 
-    def store(self, placer: Placer, subject: Subject, decide: Decide) -> Procedure[State | None]:
+    def store(
+        self, situation: Situation, placer: Placer, subject: Subject, decide: Decide
+    ) -> Procedure[State | None]:
         """Place the draft, and commit what `decide` makes of the finished build there.
 
         Give None if anything is in the way. Only the finished build's own attempt may give a reason.
@@ -51,6 +52,7 @@ class Unfinished:
             placer.candidates.awaiting(subject.deployment, self._confirm),
             contextlib.suppress(_DraftWasWrongError, TasukiError),
         ):
+            yield from hosts_first.begin_outage(situation, subject, self._draft.build)
             outcome = yield from placer.place(
                 subject.deployment,
                 self._draft.build.chain,

@@ -7,14 +7,14 @@ of a stored release leads to it.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from tasuki.fabric import Refusal
 from tasuki.forwarding import LoadedSegment
 from tasuki.rollout import switches
-from tasuki.rollout.lifecycle import Cause
+from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_moments
-from tasuki.rollout.room import releases_by_host, wanted_by
+from tasuki.rollout.room import releases_by_host, stale_switches, wanted_by
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Release, State
 
@@ -22,14 +22,22 @@ Orders = Mapping[str, Mapping[str, LoadedSegment]]
 """By switch, the segments of its next pipeline."""
 
 
+def is_allowed(situation: Situation, deployment: Deployment) -> bool:
+    return deployment.serving is not None and not deployment.paused and _is_quiet(situation)
+
+
 def possible_orders(situation: Situation, deployment: Deployment, release: Release) -> Orders:
-    """Return all that a release which is not stored yet needs loaded, if all that can begin at once."""
-    if deployment.serving is None or deployment.paused or not _is_quiet(situation):
+    """Return all that a release which is not stored yet needs ordered, if all that can begin at once."""
+    if not is_allowed(situation, deployment):
         return {}
     segments: dict[str, dict[str, LoadedSegment]] = defaultdict(dict)
     for switch, segment in wanted_by(None, release):
         segments[switch][segment.id] = segment
-    orders = {name: each for name, each in segments.items() if not situation.loaded(name).issuperset(each)}
+    orders = {
+        name: each
+        for name, each in segments.items()
+        if not situation.state.node(name).segments.issuperset(each)
+    }
     return orders if all(_is_idle(situation, switch) for switch in orders) else {}
 
 
@@ -46,7 +54,15 @@ def give_orders(deployment: Deployment, release: Release, given: Situation) -> S
     return situation.state
 
 
-def add_to_timeline(draft: Situation, deployment: Deployment, orders: Orders) -> None:
+def under_way(situation: Situation, release: Release) -> frozenset[str]:
+    """Return the switches that are being loaded for a release which is not stored yet."""
+    state = situation.state
+    loading = stale_switches(state, among=set(situation.switches_in(AdminState.REPROGRAMMING)))
+    copies = ((segment.id, copy.switch) for segment, copy in release.copies() if copy.switch in loading)
+    return frozenset(switch for segment, switch in copies if segment in state.node(switch).segments)
+
+
+def add_to_timeline(draft: Situation, deployment: Deployment, orders: Collection[str]) -> None:
     """Give a version that is being acknowledged the reprogrammings that were begun for it."""
     began_s = min(draft.state.node(switch).ordered_s for switch in orders)
     note_moments(draft, deployment.id, deployment.version, loading_s=began_s)

@@ -8,6 +8,7 @@ from tasuki.place import (
     Placement,
     each_copy,
 )
+from tasuki.place.transit import backbone
 from tasuki.rollout import crowding, frequent_editors, intent
 from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.growth import reserve_faults
@@ -17,6 +18,7 @@ from tasuki.rollout.jobs import (
 )
 from tasuki.rollout.occupancies import occupancy
 from tasuki.rollout.policy import Policy
+from tasuki.rollout.room import stale_switches
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import (
     Release,
@@ -137,6 +139,8 @@ def place_job(
     room = occupancy(situation, besides=deployment)
     if not frequent_editors.is_edited_often(situation, known):
         room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
+    if serving and backbone(situation.network):
+        room = replace(room, loaded=_loaded_on_free_switches(situation, chain))
     return PlaceJob(
         chain,
         replace(room, pinned=room.pinned | undrainable, hops_per_s=_hops_per_s(situation.policy, move)),
@@ -147,6 +151,15 @@ def place_job(
         seed=seed,
         loosely=bool(move and move.loosely),
     )
+
+
+def _loaded_on_free_switches(situation: Situation, chain: Chain) -> dict[str, list[str]]:
+    """Find the switches that hold a segment for no release: ahead of its edit, or since it retired."""
+    state, stale = situation.state, sorted(stale_switches(situation.state))
+    return {
+        segment.id: [switch for switch in stale if segment.id in state.node(switch).segments]
+        for segment in chain.segments
+    }
 
 
 def _hops_per_s(policy: Policy, move: Move | None) -> float:

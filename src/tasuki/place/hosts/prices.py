@@ -32,6 +32,7 @@ _TIGHT_FIT = 0.5
 _LEFT_OVER = 10.0
 _EVICTION = 30.0
 _LOADED_ANYWAY = 0.6
+_LOADED_ALREADY = -10.0
 _PINNING = 12.0
 _DISPLACING = 10.0
 _FOUGHT_OVER = 0.2
@@ -107,6 +108,7 @@ class Prices:
         price[room.being_loaded()] *= _LOADED_ANYWAY
         if self._site.must_save_switches:
             price[~room.being_loaded()] += _PINNING
+        price[self._site.network.mask(self._site.occupancy.loaded.get(segment.id, ()))] = _LOADED_ALREADY
         price = np.where(instead <= 1, price + self._displacing[segment.id], np.inf)
         return np.where(room.serving_hosts(segment), self._rent, price)
 

@@ -44,17 +44,14 @@ class QuickSearch:
 
         With `keep`, the copies of earlier placements stay where they are.
         """
-        bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
-        tactics = Tactics(bias, chains=min(self._chain.service.copies, self._links_filled), apart=self._apart)
+        tactics = self._first_tactics()
         placements: list[Placement] = []
         failures: list[Sequence[Reason]] = []
         for attempt in range(_ATTEMPTS):
             if attempt and self._effort.is_spent:
                 break
             self._effort.spend(_MS_PER_COPY * len(self._chain.segments) * self._chain.service.copies)
-            room = Room(self._site)
-            kept = self._keep_copies(room) if keep else [[] for _ in self._chain.segments]
-            copies = Chooser(view, room, self._chain, self._prices, kept, tactics).choose()
+            copies = self._choose(view, tactics, keep=keep)
             if isinstance(copies, Shortage):
                 failures.append([blockers.of_shortage(self._site, copies)])
                 tactics = self._reserving_for(copies.segment, tactics)
@@ -71,6 +68,19 @@ class QuickSearch:
         if placements:
             return min(placements, key=_flaws)
         return Refusal(blockers.merged(failures))
+
+    def first_choice(self, view: View) -> Copies | Shortage:
+        """Returns the copies that `run` would route first."""
+        return self._choose(view, self._first_tactics(), keep=True)
+
+    def _first_tactics(self) -> Tactics:
+        bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
+        return Tactics(bias, chains=min(self._chain.service.copies, self._links_filled), apart=self._apart)
+
+    def _choose(self, view: View, tactics: Tactics, *, keep: bool) -> Copies | Shortage:
+        room = Room(self._site)
+        kept = self._keep_copies(room) if keep else [[] for _ in self._chain.segments]
+        return Chooser(view, room, self._chain, self._prices, kept, tactics).choose()
 
     def in_turns(self, view: View) -> Placement | None:
         """Puts each new segment on the hosts of one that retires, if that works."""
