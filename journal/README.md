@@ -61,6 +61,7 @@ One that is *superseded in part* says at its top by what.
 - [One revision for each packet](decisions/one-revision-for-each-packet.md), *superseded in part*
 - [An edit in two seconds](decisions/an-edit-in-two-seconds.md)
 - [An edit inside the outage](decisions/an-edit-inside-the-outage.md)
+- [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
