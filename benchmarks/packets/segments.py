@@ -19,6 +19,7 @@ from random import Random
 
 from tasuki import p4
 from tasuki.emulator.engine import NativeLoop, Segment
+from tasuki.emulator.engine._native import limit_vectors
 from tasuki.emulator.traffic import Version, enlarge_workload, read_versions
 from tasuki.emulator.traffic.flows import Flow, make_flows
 from tasuki.fabric import load_fabric
@@ -117,7 +118,9 @@ def main() -> None:
     parser.add_argument("--flows", type=int, default=0, help="in all, skewed; default: the workload's")
     parser.add_argument("--fill", type=int, default=0, help="rows in each table; default: the workload's")
     parser.add_argument("--batches", type=int, nargs="+", default=[32], help="packets in a batch")
+    parser.add_argument("--vector-bits", type=int, choices=[256, 512], default=512, help="256 keeps to AVX2")
     options = parser.parse_args()
+    limit_vectors(options.vector_bits)
     gc.disable()
     with tempfile.TemporaryDirectory() as scratch:
         workload = options.workload

@@ -11,7 +11,9 @@ enum { MOST_NIBBLES = 128, VECTOR_WORDS = 8, BLOCK_SLOTS = 64 * VECTOR_WORDS };
 
 typedef u64 Vector __attribute__((vector_size(VECTOR_WORDS * sizeof(u64)), aligned(8)));
 
+/* No row that has been in a block has a rank above `best_rank`. */
 typedef struct {
+    u64 best_rank;
     const void *rows[BLOCK_SLOTS];
     Vector taken, allowing[][16];
 } Block;
@@ -49,7 +51,7 @@ static inline u32 take_slot(Filters *self, const Table *table) {
     return self->slot_count++;
 }
 
-/* Returns the slot of a new row, whose words are as in a bank. The caller fills in the block's `rows`. */
+/* Returns the slot of a new row, whose words are as in a bank. The caller fills in the block's `rows` and rank. */
 static inline u32 add_to_filters(Filters *self, const Table *table, const u64 *row) {
     u32 slot = take_slot(self, table), word = slot % BLOCK_SLOTS / 64;
     Block *block = block_of(self, slot);

@@ -80,7 +80,7 @@ WITH_WIDEST_VECTORS static void try_filtered_rows(const Table *table, const Slot
         const Block *block = block_of(filters, slot);
         LANES_IN(lanes) {
             Vector allowed;
-            if (!filter(filters, block, &key[0][lane], &allowed))
+            if (block->best_rank < best[lane].rank || !filter(filters, block, &key[0][lane], &allowed))
                 continue;
             for (int word = 0; word < VECTOR_WORDS; word++)
                 for (u64 bits = allowed[word]; bits; bits &= bits - 1)
@@ -241,8 +241,11 @@ static void change(Rows *self, u64 revision, u64 kind, u64 rank, u64 order, cons
         old->newer = row;
     else if (kind == PUT_ROW)
         count_in(self, row);
-    if (row->slot != NO_SLOT)
-        block_of(&self->filters, row->slot)->rows[row->slot % BLOCK_SLOTS] = row;
+    if (row->slot != NO_SLOT) {
+        Block *block = block_of(&self->filters, row->slot);
+        block->rows[row->slot % BLOCK_SLOTS] = row;
+        block->best_rank = Py_MAX(block->best_rank, rank);
+    }
     if (self->match_count > self->wrap)
         grow(self);
 }
