@@ -47,6 +47,7 @@ def tangled_image(random):
     rounds, first = code.variables(), code.variables(VARIABLES)
     variables, with_register = range(first, first + VARIABLES), random.sample(range(20), 2)
     code.emit(Opcode.TAKE, first, ZERO, code.constant(64 * (VARIABLES - 2)))
+    guard = Opcode.JUMP_EQUAL, first, ZERO
     for number, label in enumerate(labels[:-1]):
         code.place(label)
         emit_block(code, variables, random, uses_register=number in with_register)
@@ -61,7 +62,9 @@ def tangled_image(random):
                 code.jump(target)
             code.emit(Opcode.END)  # Otherwise the last of those jumps might be dropped as needless.
         else:
-            code.jump(random.choice(ahead), random.choice(JUMPS), *random.choices(variables, k=2))
+            if way < 0.6:
+                guard = random.choice(JUMPS), *random.choices([*variables[:6], ZERO, code.constant(9)], k=2)
+            code.jump(random.choice([ahead[0], *ahead]), *guard)
     code.place(labels[-1])
     code.emit(Opcode.PUT, 0, first, code.constant(64 * (VARIABLES - 4)))
     regions = (Region("values", "count"),)

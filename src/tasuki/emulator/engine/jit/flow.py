@@ -6,6 +6,7 @@ A set of slots is an integer, with a bit for each slot that the code uses.
 import functools
 import itertools
 import operator
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -25,6 +26,7 @@ from tasuki.emulator.engine.codegen.program import Compiled
 from tasuki.emulator.engine.memory import WORD_BITS
 
 JUMPS = (Opcode.JUMP_EQUAL, Opcode.JUMP_UNEQUAL, Opcode.JUMP_LESS)
+_NO_OPERATION = Instruction(Opcode.OR, WORD_BITS, ZERO, ZERO, ZERO, 0)
 
 
 @dataclass(slots=True)
@@ -46,6 +48,7 @@ class Flow:
         self._varbits = {slots.start: slots for slots in compiled.varbits}
         self.code = [Instruction.decode(word) for word in compiled.code]
         self.end = len(self.code)
+        self._join_guards()
         self.blocks = self._find_blocks()
         self.reads, self.writes = [], []
         for read, written in map(self._slots_of, self.code):
@@ -80,6 +83,27 @@ class Flow:
         for address in reversed(block.addresses):
             live.append(live[-1] & ~self.writes[address] | self.reads[address])
         return live[::-1]
+
+    def _join_guards(self) -> None:
+        """Turn `if (x) a; if (x) b` into `if (x) {a; b}`. A split program has long runs of equal guards."""
+        exits = ((at, to) for at in range(self.end) for to in self._exits(at))
+        landings, guard_at = Counter(to for at, to in exits if to != at + 1), None
+        for at, instruction in enumerate(self.code):
+            if guard_at is not None:
+                guard = self.code[guard_at]
+                is_alike = (guard.opcode, guard.a, guard.b) == (
+                    instruction.opcode,
+                    instruction.a,
+                    instruction.b,
+                )
+                if is_alike and guard.address == at < instruction.address and landings[at] == 1:
+                    self.code[guard_at], self.code[at] = instruction, _NO_OPERATION
+                    landings[at + 1] += instruction.address == at + 1
+                    continue
+                if landings[at] or not {guard.a, guard.b}.isdisjoint(self._slots_of(instruction)[1]):
+                    guard_at = None
+            if instruction.opcode in JUMPS and instruction.address > at + 1:
+                guard_at = at
 
     def _find_blocks(self) -> dict[int, Block]:
         starts = {0, self.end, *self._compiled.zones}

@@ -5,6 +5,7 @@ A long segment's code does not stay in the caches, so what counts most is that i
 """
 
 import abc
+import functools
 
 from tasuki.emulator.engine._native import LANES
 from tasuki.emulator.engine.jit import x86
@@ -22,10 +23,11 @@ from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES
 
 # What the integer registers hold. `RUNNING` and `CHOSEN` have a bit for each lane.
 CONSTANTS, RUNNING, SLOTS, PART, CHOSEN, SCRATCH = x86.RBX, x86.RBP, x86.R15, x86.RSI, x86.RCX, x86.RAX
+_OTHER = x86.RDX
 FREE_VECTORS = range(15)
 _IDLE_SIGNS = 15
 _RUNNING_MASK, _CHOSEN_MASKS = 1, (2, 3)
-_MOST_REPEATED_BYTES = 160
+_MOST_REPEATED_BYTES = 60
 
 
 def in_part(slot: int) -> Memory:
@@ -41,9 +43,8 @@ def _from_lane(place: Place, lane: int) -> Place:
 
 class Width(abc.ABC):
     lanes: int
-    # The code that makes `store_running` ready for the first part, and for the next.
-    _first_mask: bytes
     _next_mask: bytes
+    """Makes `store_running` ready for the part before."""
 
     def __init__(self, out: Assembly) -> None:
         self._out = out
@@ -59,6 +60,10 @@ class Width(abc.ABC):
     def add_comparison(self, a: Memory, b: Memory, *, is_less: bool) -> None:
         """Emit code that leaves in `CHOSEN` the lanes where `a` equals `b`, or is less."""
 
+    @abc.abstractmethod
+    def _add_last_mask(self) -> None:
+        """Emit code that makes `store_running` ready for the last part."""
+
     def constant(self, word: int) -> Memory:
         return Memory(CONSTANTS, self._out.constant((word,) * self.lanes))
 
@@ -69,25 +74,27 @@ class Width(abc.ABC):
         return self.encode(x86.STORE, register, 0, in_part(slot))
 
     def add_for_every_part(self, code: bytes, *, needs_mask: bool) -> None:
-        """Short code is repeated, and longer code goes in a loop."""
-        out = self._out
-        out.add(integer(Integer.MOVE, PART, SLOTS), self._first_mask * needs_mask)
-        step = self._next_mask * needs_mask + with_number(
-            WithNumber.ADD_LITTLE, PART, self.lanes * WORD_BYTES
-        )
-        if len(code) * (LANES // self.lanes - 1) <= _MOST_REPEATED_BYTES:
-            out.add(step.join([code] * (LANES // self.lanes)))
+        """The last part goes first. Short code is repeated, and longer code goes in a loop."""
+        out, parts, part_bytes = self._out, LANES // self.lanes, self.lanes * WORD_BYTES
+        if needs_mask:
+            self._add_last_mask()
+        out.add(integer(Integer.ADDRESS, PART, Memory(SLOTS, (parts - 1) * part_bytes)))
+        step = self._next_mask * needs_mask + with_number(WithNumber.ADD_LITTLE, PART, -part_bytes)
+        if len(code) * (parts - 1) <= _MOST_REPEATED_BYTES:
+            out.add(step.join([code] * parts))
             return
-        out.add(integer(Integer.ADDRESS, SCRATCH, Memory(SLOTS, LANES * WORD_BYTES)))
         out.place(again := object())
-        out.add(code, step, integer(Integer.COMPARE, PART, SCRATCH))
-        out.refer(x86.IF_NOT_ZERO, again)
+        out.add(code, step, integer(Integer.COMPARE, PART, SLOTS))
+        out.refer(x86.IF_NOT_BELOW, again)
 
 
 class Avx512(Width):
     lanes = 8
-    _first_mask = x86.vex(x86.TO_MASK, _RUNNING_MASK, 0, RUNNING, bits=128)
-    _next_mask = x86.vex(x86.SHIFT_MASK_RIGHT, _RUNNING_MASK, 0, _RUNNING_MASK, bits=128) + bytes([lanes])
+    _next_mask = x86.vex(x86.TO_MASK, _RUNNING_MASK, 0, RUNNING, bits=128)
+
+    def _add_last_mask(self) -> None:
+        shift = x86.vex(x86.SHIFT_MASK_RIGHT, _RUNNING_MASK, 0, _RUNNING_MASK, bits=128)
+        self._out.add(self._next_mask, shift, bytes([self.lanes]))
 
     def encode(self, opcode: Vector, target: int, first: int, second: Place) -> bytes:
         return x86.evex(opcode, target, first, second)
@@ -122,10 +129,20 @@ class Avx2(Width):
 
     def __init__(self, out: Assembly) -> None:
         super().__init__(out)
-        self._next_mask = self._mask_of_lowest_lanes()
-        self._first_mask = (
-            integer(Integer.MOVE, CHOSEN, RUNNING) + with_number(WithNumber.XOR, CHOSEN, -1) + self._next_mask
+        self._next_mask = self.encode(x86.SHIFT_LEFT, _IDLE_SIGNS, _IDLE_SIGNS, self.constant(self.lanes))
+        to_signs = out.constant(tuple(WORD_BITS - 1 - lane for lane in range(LANES - self.lanes, LANES)))
+        # The sign of each word says that its lane is idle. Below the sign are the bits of the earlier lanes.
+        self._last_mask = (
+            integer(Integer.MOVE, SCRATCH, RUNNING)
+            + with_number(WithNumber.XOR, SCRATCH, -1)
+            + x86.vex(x86.LOAD_WORD, _IDLE_SIGNS, 0, SCRATCH, bits=128)
+            + self.encode(x86.BROADCAST, _IDLE_SIGNS, 0, _IDLE_SIGNS)
+            + self.encode(x86.SHIFT_LEFT, _IDLE_SIGNS, _IDLE_SIGNS, Memory(CONSTANTS, to_signs))
         )
+        self._comparison = functools.cache(self._comparison_of_parts)
+
+    def _add_last_mask(self) -> None:
+        self._out.add_shared(self._last_mask)
 
     def encode(self, opcode: Vector, target: int, first: int, second: Place) -> bytes:
         return x86.vex(opcode, target, first, second, bits=256)
@@ -135,18 +152,23 @@ class Avx2(Width):
         return blend + self.store(register, slot)
 
     def add_comparison(self, a: Memory, b: Memory, *, is_less: bool) -> None:
-        for lane in reversed(range(0, LANES, self.lanes)):
-            is_first = lane + self.lanes == LANES
-            if is_first or is_less or b.base == PART:
-                self._out.add(self.load(0, _from_lane(b, lane)))
-            self._out.add(
-                self._compare_part(_from_lane(a, lane), CHOSEN if is_first else SCRATCH, is_less=is_less)
+        addresses = ((PART, _from_lane(a, 0)), (_OTHER, _from_lane(b, 0)))
+        self._out.add(*(integer(Integer.ADDRESS, *each) for each in addresses))
+        self._out.add_shared(self._comparison(a.base == PART, b.base == PART, is_less=is_less))
+
+    def _comparison_of_parts(self, a_is_a_slot: bool, b_is_a_slot: bool, *, is_less: bool) -> bytes:
+        """Compare what lies at `PART` with what lies at `_OTHER`. A constant has only one part."""
+        code = b""
+        for lane in range(0, LANES, self.lanes):
+            code += self.load(0, Memory(_OTHER, b_is_a_slot * lane * WORD_BYTES))
+            code += self._compare_part(
+                Memory(PART, a_is_a_slot * lane * WORD_BYTES), SCRATCH if lane else CHOSEN, is_less=is_less
             )
-            if not is_first:
-                self._out.add(
-                    with_number(WithNumber.SHIFT_LEFT, CHOSEN, self.lanes),
-                    integer(Integer.OR, CHOSEN, SCRATCH),
+            if lane:
+                code += with_number(WithNumber.SHIFT_LEFT, SCRATCH, lane) + integer(
+                    Integer.OR, CHOSEN, SCRATCH
                 )
+        return code
 
     def _compare_part(self, a: Place, target: int, *, is_less: bool) -> bytes:
         """Compare with vector 0, and leave a bit for each word in an integer register."""
@@ -156,14 +178,6 @@ class Avx2(Width):
             code += self.encode(x86.XOR, 1, 2, a) + self.encode(x86.XOR, 0, 2, 0)
             code += self.encode(x86.GREATER_SIGNED, 1, 0, 1)
         return code + self.encode(x86.SIGN_BITS, target, 0, 1)
-
-    def _mask_of_lowest_lanes(self) -> bytes:
-        """Shift four bits out of `CHOSEN`, into the signs of the words of `_IDLE_SIGNS`."""
-        to_signs = self._out.constant(tuple(WORD_BITS - 1 - lane for lane in range(self.lanes)))
-        code = x86.vex(x86.LOAD_WORD, _IDLE_SIGNS, 0, CHOSEN, bits=128)
-        code += self.encode(x86.BROADCAST, _IDLE_SIGNS, 0, _IDLE_SIGNS)
-        code += self.encode(x86.SHIFT_LEFT, _IDLE_SIGNS, _IDLE_SIGNS, Memory(CONSTANTS, to_signs))
-        return code + with_number(WithNumber.SHIFT_RIGHT, CHOSEN, self.lanes)
 
 
 class OneLane(Avx2):

@@ -72,9 +72,9 @@ BLEND_BY_SIGNS, SHIFT_MASK_RIGHT, COMPARE = Vector(3, 0x4B), Vector(3, 0x30, vex
 IS_EQUAL, IS_ABOVE = b"\x00", b"\x06"
 
 RETURN, FILL_BYTES, CLEAR_UPPER_VECTORS = b"\xc3", b"\xf3\xaa", b"\xc5\xf8\x77"
-ALWAYS, IF_ZERO, IF_NOT_ZERO = b"\xe9", b"\x0f\x84", b"\x0f\x85"
+CALL, ALWAYS, IF_ZERO, IF_NOT_ZERO, IF_NOT_BELOW = b"\xe8", b"\xe9", b"\x0f\x84", b"\x0f\x85", b"\x0f\x83"
 ADDRESS_TO_RBX = b"\x48\x8d\x1d"
-"""Like the three jumps, this is followed by the distance to a label."""
+"""Like the call and the jumps, this is followed by the distance to a label."""
 
 
 def _operands(register: int, place: Place, unit_bytes: int = 1) -> tuple[int, bytes]:
@@ -147,6 +147,7 @@ class Assembly:
         self._code, self._constants = bytearray(), bytearray()
         self._offsets: dict[tuple[int, ...], int] = {}
         self._labels: dict[Hashable, int] = {}
+        self._subroutines: dict[bytes, None] = {}
         self._references: list[tuple[int, Hashable]] = []
 
     def add(self, *instructions: bytes) -> None:
@@ -159,6 +160,11 @@ class Assembly:
         self._code += opcode + bytes(4)
         self._references.append((len(self._code), label))
 
+    def add_shared(self, code: bytes) -> None:
+        """Add a call of this code, which is kept only once."""
+        self._subroutines[code] = None
+        self.refer(CALL, code)
+
     def constant(self, words: tuple[int, ...]) -> int:
         """Return where these words lie among the constants."""
         if words not in self._offsets:
@@ -168,6 +174,9 @@ class Assembly:
 
     def finish(self) -> bytes:
         """A line of padding follows the constants, so that a whole vector can be read at any of them."""
+        for code in self._subroutines:
+            self.place(code)
+            self.add(code, RETURN)
         self.add(bytes(-len(self._code) % _LINE_BYTES))
         self.place(self.CONSTANTS)
         for end, label in self._references:
