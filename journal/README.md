@@ -101,6 +101,8 @@ One that is *superseded in part* says at its top by what.
 
 - [Running segments fast](decisions/packet-engine.md)
 - [Machine code for segments, and lookups in full tables](decisions/machine-code.md)
+- [Machine code for 16 packets at once, without LLVM](decisions/sixteen-lanes.md)
+- [Indexes for up to a million rows, searched for 16 keys at once](decisions/indexes-for-many-lanes.md)
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)
 - [When a node wakes up](decisions/batching.md)
 - [Taking Python off the packet's path](decisions/datapath.md)

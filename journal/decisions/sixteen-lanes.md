@@ -1,0 +1,57 @@
+# Machine code for 16 packets at once, without LLVM
+
+**The problem.** At 3 Mpps, segments took 2.2 µs of a packet's 8.3, half of it in lookups of one key at a time. And every segment
+went through LLVM at every edit, whatever its traffic: 60 first versions cost loaders 108 s of processor time, and edits waited for it.
+
+Figures are µs for one packet through all of a program's segments, with the packet loop's 0.4 or so. The machine was shared, and
+the same build gave 2.0 or 4.0 from one minute to the next. I first compared runs made minutes apart, and believed in a threefold gain.
+The gain is a third. The figures that count come from **four processes that share one core at the same time**, which gives them the same
+noise, and caches as cold as a fabric's.
+
+| programs | batch | before: scalar code from LLVM | bytecode now | AVX-512 code | AVX2 code |
+|---|---|---|---|---|---|
+| `medium` | 256 | 2.83 | 2.60 | **1.87** | 2.45 |
+| | 32 | 3.42 | 4.01 | 2.96 | 3.93 |
+| | 4 | 8.0 | 15.8 | 11.2 | 15.0 |
+| `medium --tangled` | 256 | 2.80 | 3.65 | **1.97** | 2.77 |
+| | 32 | 4.26 | 5.94 | 3.62 | 5.45 |
+| | 4 | 10.1 | 27.3 | 16.9 | 27.2 |
+| `chains`, 10,000 instructions a segment | 256 | 4.55 | 10.6 | **4.22** | 6.09 |
+| | 32 | 8.27 | 15.1 | 12.6 | 16.4 |
+| | 4 | 15.0 | 59 | 65 | 85 |
+
+Batches average 254 packets at 3 Mpps. **Small batches lost**, since vector code has five times the bytes and must be fetched for
+each batch. A switch with small batches has time to spare, and its batches grow when it has not. AVX2 is no slower than before only in
+large batches of generated programs. It was measured on a Zen 5 that was told not to use AVX-512.
+
+A `medium` cluster at 600,000 packets a second, with 7 edits, used 4.6 and 4.4 cores for switches before, and 4.2 and 4.6 after
+(88ecb274). That is no visible gain. The runs lasted 15 s, so most segments were still bytecode. Nothing was measured on 32 cores.
+
+## What each change gave
+
+| change | effect |
+|---|---|
+| Lookups, TAKE and PUT for all lanes at once, and a list of waiting lanes in the interpreter | Bytecode on `medium` went from about twice the scalar machine code's time to the same. |
+| Machine code that does only arithmetic and jumps, and calls the interpreter's operations for the rest | One copy of each bounds check. A further 28% on `medium`, and 60% on `chains`. |
+| Our own assembler | See below. |
+| Compiling a short segment only once it is busy | No compiling in an edit of `kestrel`, where each segment took 0.09 s and a fork. |
+| Joining equal guards, and sharing AVX2's comparisons and masks as subroutines | On `medium` in batches of 32, AVX2 went from 1.44 times the scalar code's time to 1.15, and AVX-512 from 0.95 to 0.87. |
+
+## Who makes the code
+
+| | a `medium` segment | a `chains` segment | its code | `chains`, batches of 256 |
+|---|---|---|---|---|
+| scalar, by LLVM | 0.09 s | 1.2 s | 49 KB | |
+| vectors, by LLVM (a51f82da) | 0.21 s | 2.9 s | 232 KB | 3.7 µs |
+| vectors, by our assembler, every part written out | 0.016 s | 0.25 s | 545 KB | 6.0 µs, and 11.7 with AVX2 |
+| the same with loops over the parts, masked stores and short encodings | 0.014 s | 0.25 to 0.3 s | 261 KB | 3.8 µs, and 6.0 with AVX2 |
+
+Seven tenths of LLVM's time was instruction selection, so fewer passes saved nothing, and no optimisation at all saved a third.
+With slots in memory it had little left to do but allocate registers within a block. Every instruction can be made of eight
+operations that AVX2 and AVX-512 both have, so the assembler is small. With it went llvmlite, and the sealed cache that switches shared.
+The price is that processors other than x86-64 now stay on bytecode.
+
+I expected the count of instructions to matter. It is their bytes: the first AVX2 code, at 954 KB, was slower than the interpreter.
+
+Keeping the scalar generator for small batches would mend their loss. It would also mean two generators and LLVM, so it was not kept.
+Code for a single lane exists for registers and for programs that make copies, and comes from the same arithmetic. Its speed was not measured.
