@@ -194,8 +194,10 @@ def _retarget(
     release = Release(state.next_serial(), version, build, placement, situation.now_s)
     reasons = _faults(situation, deployment, release, after=state.release(deployment.serving))
     if target and target.placed == release.placed:
-        # It takes over the target's links and entries, even if others' repairs have crowded in there since.
-        reasons = tuple(each for each in reasons if each.code not in ("link_capacity", "route_entries"))
+        # It takes over the target's room. That may look overfull by now: others' repairs crowd in on links,
+        # and a deployment that replaces its copies in turns is charged for both versions.
+        room = "link_capacity", "route_entries", "stages"
+        reasons = tuple(each for each in reasons if each.code not in room)
     if reasons:
         return reasons
     state.releases[release.serial] = release
