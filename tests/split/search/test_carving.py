@@ -44,3 +44,13 @@ def test_repeats_that_save_no_byte_are_dropped():
     lean = cut(version, Carving(RMT, frozenset()), whole)
     assert blocks(lean) < blocks(whole) and lean.carried_bytes <= whole.carried_bytes
     assert not differences(version.program, lean, version.entries, version.packets)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_pieces_of_a_loaded_version_drop_repeats_and_leave_the_other_segments_their_tables(seed):
+    version = drawn("tangled", seed)
+    whole = cut(version)
+    last = len(whole.segments) - 1
+    carved = cut(version, Carving(SCRAP, frozenset({last}), drops_repeats=False), whole)
+    assert [each.needs for each in carved.segments[:last]] == [each.needs for each in whole.segments[:last]]
+    assert not differences(version.program, carved, version.entries, version.packets)

@@ -2,9 +2,10 @@
 
 The other segments are closed to the search. A table that is too large for a scrap keeps a piece to
 itself. Every piece fits a whole switch, since it is either a part of an old segment or packs into a scrap.
-Memory is short there, so a first version's table is repeated only where that saves a byte.
+Memory is short there, so a table is repeated only where that saves a byte.
 """
 
+from collections.abc import Set
 from dataclasses import replace
 
 from tasuki.fabric.cost import members
@@ -32,8 +33,9 @@ def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start:
         solution = Search(small, limits, effort, origin).run_until_stale(kept, enough_bytes=enough_bytes)
     else:
         solution = effort.measured(graph.solution(origin))
-    if carving.drops_repeats:
-        solution = _with_fewer_repeats(graph, solution, effort)
+    loaded = set(map(frozenset, start.segments)) if start and not carving.drops_repeats else set()
+    staying = {number for number, names in enumerate(solution.restart.segments) if frozenset(names) in loaded}
+    solution = _with_fewer_repeats(graph, solution, effort, staying)
     if start is None:
         return solution
     # An edit need not win back the bytes that the pieces cost, since the room would not allow that.
@@ -41,8 +43,11 @@ def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start:
     return replace(solution, restart=replace(solution.restart, usual_bytes=max(1, usual_bytes)))
 
 
-def _with_fewer_repeats(graph: Graph, solution: Solution, effort: Effort) -> Solution:
-    """Drop the further runs of tables that save no byte, the largest first. The walk gets memory for free."""
+def _with_fewer_repeats(graph: Graph, solution: Solution, effort: Effort, staying: Set[int]) -> Solution:
+    """Drop the further runs of tables that save no byte, the largest first. The walk gets memory for free.
+
+    A run is kept if its result would otherwise cross one of the segments that are `staying` as they are.
+    """
     runs = [0] * len(graph.units)
     for number, segment in enumerate(solution.segments):
         for unit in segment:
@@ -55,6 +60,11 @@ def _with_fewer_repeats(graph: Graph, solution: Solution, effort: Effort) -> Sol
     ]
     further = [
         (unit, slot) for unit, reruns in enumerate(given.reruns) if shares[unit] for slot in members(reruns)
+    ]
+    further = [
+        (unit, slot)
+        for unit, slot in further
+        if staying.isdisjoint(range((runs[unit] % (1 << slot)).bit_length() - 1, slot + 1))
     ]
     worst_bits = int(graph.bits_by_class(given).max(initial=0))
     # The estimate can be a few bits short, so filling up the last byte may turn out to cost one.
