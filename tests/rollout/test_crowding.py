@@ -1,5 +1,6 @@
 """On a crowded fabric, segments are cut to the scraps of room, and some switches stay idle for drains."""
 
+import string
 import time
 from dataclasses import replace
 
@@ -8,9 +9,14 @@ from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
+from tasuki.rollout import RoomJob, SituationJob, intent
 from tasuki.split import split
 from tasuki.workload import clos
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_partitions import progress
+from tests.rollout.test_time import delay_jobs
+from tests.simulator.control import Leader
 from tests.support.cluster import program
 
 SERVICE = Service((Port(1, "pod0-rack0", 1), Port(2, "pod1-rack0", 2)), (Demand(1, 2, 100, 256),))
@@ -54,3 +60,75 @@ def test_copies_move_closer_together_until_some_switches_are_idle_again():
     assert len(idle()) == 2
     world.until(lambda: len(idle()) > 2)
     world.expect_nothing_lost()
+
+
+def test_new_entries_take_over_the_room_of_a_waiting_version_beside_one_that_takes_turns():
+    """Both versions of `b` are charged to q, although they are never loaded together."""
+    world = Scenario(fabric("wp99 wq99 wr99 pe99 qe99 re99", "pqr", a_rack="w", b_rack="e"))
+    for segment in "xy":
+        world.settle()
+        for name, blocks, unused in (("a", 2, "r"), ("b", 5, "p")):
+            build = world.build(name, segment, blocks=blocks)
+            world.acknowledge(name, build, world.propose(name, build, frozenset(unused)))
+    assert world.submit("a", "y", blocks=2, entries="new") is None
+    world.until(lambda: world.deployment("a").live_version == 3)
+    world.expect_nothing_lost()
+
+
+def test_a_spare_whose_switch_cannot_be_reprogrammed_with_the_others_is_loaded_after_the_flip():
+    """Only the two switches of `b` have room for the edit, and one of them must stay in service."""
+    world = packed_in_pairs([6, 4, *[9] * 15])
+    assert world.submit("a", "y", blocks=6, pps=1) is None
+    [copies] = world.leader.state.target(world.deployment("a")).placement.copies
+    assert {copy.switch for copy in copies} == world.leader.state.target(world.deployment("b")).switches
+    assert [copy.late for copy in copies] == [False, True]
+    world.until(lambda: world.deployment("a").live_version == 2)
+    world.expect_nothing_lost()
+
+
+def packed_in_pairs(blocks: list[int]) -> Scenario:
+    """Each of 17 deployments has two switches to itself, and no switch is idle."""
+    world = Scenario(small_clos(pods=5))
+    world.change(intent.request_maintenance, "m", (), "operator", allow_drops=False)  # It stops the upkeep.
+    switches = sorted(world.fabric.switches)
+    pairs = zip(switches, switches[17:], strict=False)
+    for name, pair, size in zip(string.ascii_lowercase, pairs, blocks, strict=False):
+        build = world.build(name, "x", blocks=size, pps=1)
+        world.acknowledge(name, build, world.propose(name, build, frozenset(switches) - set(pair)))
+    world.settle()
+    return world
+
+
+def drain_a_host_of(world: Scenario, name: str, within_s: float) -> None:
+    switch = min(world.leader.state.target(world.deployment(name)).switches)
+    world.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+    world.until(lambda: progress(world).state == "ready", within_s)
+
+
+def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_room():
+    world = packed_in_pairs([9, 3, 6, 6, *[9] * 13])
+    delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
+    drain_a_host_of(world, "a", within_s=6)
+    assert not world.deployment("a").stuck
+    assert len(world.leader.state.current("a").hosts[0]) == 2
+    world.expect_nothing_lost()
+
+
+def test_a_drain_of_a_crowded_fabric_does_not_wait_for_the_long_search_for_room():
+    world = packed_in_pairs([9] * 17)
+    delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
+    drain_a_host_of(world, "a", within_s=10)
+    assert world.deployment("a").stuck
+
+
+def test_a_drain_ends_although_each_leader_lasts_less_than_a_move():
+    world = Scenario()
+    world.deploy("a", "x")
+    switch = min(world.leader.state.target(world.deployment("a")).switches)
+    for term in range(6):
+        world.leader = Leader(world)
+        delay_jobs(world, 60, lambda job: isinstance(job, SituationJob) and not job.is_the_planners)
+        if not term:
+            world.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+        world.wait(6)
+    assert progress(world).state == "ready"

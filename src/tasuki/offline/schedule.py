@@ -26,6 +26,7 @@ from tasuki.offline.workers import Workers, available_cores
 from tasuki.offline.workload import Deployment, Workload
 from tasuki.place import (
     Bookings,
+    Chain,
     Network,
     NoRoom,
     RoomMade,
@@ -39,8 +40,8 @@ from tasuki.place import (
     roomier_limits,
     thorough_ms,
 )
-from tasuki.place.hosts import Site
-from tasuki.place.scraps import plan_carving
+from tasuki.place.hosts import Site, idle_share_is_low
+from tasuki.place.scraps import hosts_wanted, plan_carving
 from tasuki.split import Solver
 
 _ONLY_PASS = 0.7
@@ -321,7 +322,7 @@ class _Schedule:
         """Places a split in the room that is free. If it cannot, the deployment keeps what it had."""
         chain, tenant.candidate = compiled.chain, None
         earlier = self._bookings.release(chain.name)
-        occupancy = self._bookings.occupancy()
+        occupancy = replace(self._bookings.occupancy(), is_filling_up=self._would_fill_the_fabric(chain))
         thorough = not earlier or 1000 * self._left_s() / _CAUTION > thorough_ms(self._network)
         found = place(self._network, chain, occupancy, seed=self._seed, thorough=thorough)
         if not isinstance(found, Refusal):
@@ -334,6 +335,12 @@ class _Schedule:
         if earlier:
             self._bookings.book(*earlier)
         return found
+
+    def _would_fill_the_fabric(self, chain: Chain) -> bool:
+        """The programs that have no split yet are taken to be like the others."""
+        chains = [chain, *(tenant.best.chain for tenant in self._tenants.values() if tenant.best)]
+        switches = self._network.census.switches
+        return idle_share_is_low(switches - hosts_wanted(chains, len(self._tenants)), switches)
 
     def _plan(self) -> Plan:
         placed, refused = [], {}

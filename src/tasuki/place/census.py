@@ -22,9 +22,12 @@ class Census:
     """Counts the programmable switches of each model. `models` are sorted from the largest down."""
 
     def __init__(self, switches: Iterable[Switch]) -> None:
-        self._counts = Counter(switch.model for switch in switches if switch.model.stages)
+        programmable = [switch for switch in switches if switch.model.stages]
+        self._counts = Counter(switch.model for switch in programmable)
         self.models = sorted(self._counts, key=size, reverse=True)
         self.switches = self._counts.total()
+        whole_models = set(filter(self.is_whole, self.models))
+        self.whole_switches = frozenset(each.name for each in programmable if each.model in whole_models)
 
     def hosts_for(self, model: SwitchModel) -> int:
         """Counts the switches that can hold any segment that was cut for this model."""
@@ -34,6 +37,12 @@ class Census:
         """The share of all room that is in those switches."""
         room = {other: count * size(other) for other, count in self._counts.items()}
         return sum(room[other] for other in room if other.covers(model)) / (sum(room.values()) or 1)
+
+    def is_whole(self, model: SwitchModel) -> bool:
+        """Whether a switch can hold any segment that was cut for a plentiful model. Others are scraps."""
+        return model.stages > 0 and all(
+            model.covers(other) for other in self.models if self.is_plentiful(other)
+        )
 
     def is_plentiful(self, model: SwitchModel) -> bool:
         return self.share_for(model) >= _PLENTY

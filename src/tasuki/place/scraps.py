@@ -6,12 +6,13 @@ which only smaller pieces can use. journal/decisions/carving-to-the-scraps.md ha
 
 from collections.abc import Sequence
 from dataclasses import replace
+from statistics import fmean
 
 import numpy as np
 
 from tasuki.fabric import SwitchModel, free_room
 from tasuki.place.hosts import Room, Site, idle_share_is_low, totals
-from tasuki.place.model import ChainSegment
+from tasuki.place.model import Chain, ChainSegment
 from tasuki.place.network import Mask
 from tasuki.split.result import Carving
 
@@ -23,6 +24,8 @@ _CHOICE = 1.5
 _USABLE_SHARE = 0.9
 _FULL_SHARE = 0.85
 _MOST_PACKINGS = 16
+_MOST_GROWTH = 1.1
+_HOSTS_PER_COPY = 0.8
 
 
 def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) -> Carving | None:
@@ -51,6 +54,24 @@ def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) 
         if spares_idle_switches and site.serving is None and len(set(tables)) < len(tables)
         else None
     )
+
+
+def saves_room(whole: Chain, carved: Chain) -> bool:
+    """Say whether pieces take hardly more memory than the segments that they replace.
+
+    They may repeat tables to save bytes, and would then use up more scraps than the switches that they free.
+    """
+    before, after = (
+        sum(each.needs.totals().sram_blocks for each in one.segments if each not in other.segments)
+        for one, other in ((whole, carved), (carved, whole))
+    )
+    return after <= _MOST_GROWTH * before
+
+
+def hosts_wanted(chains: Sequence[Chain], deployments: int) -> int:
+    """Estimate the switches that so many deployments like these would take, if none were carved."""
+    copies = fmean(len(chain.segments) * chain.service.copies for chain in chains)
+    return int(_HOSTS_PER_COPY * copies * deployments)
 
 
 def fills_a_switch(segment: ChainSegment, model: SwitchModel) -> bool:
@@ -86,7 +107,7 @@ def _scrap_for(
     # Each switch's free room as a share of a switch, for tables that need the resources in these proportions.
     proportions = needed[needed > 0] / needed.max()
     shares = _USABLE_SHARE * usable * ((room.free / whole)[:, needed > 0] / proportions).min(axis=1)
-    has_a_choice = not idle_share_is_low(int(site.idle.sum()), site.network.census.switches)
+    has_a_choice = not idle_share_is_low(int(site.empty.sum()), site.network.census.switches)
     for share in _LARGE_SHARES_OF_A_SWITCH + (() if has_a_choice else _SMALL_SHARES_OF_A_SWITCH):
         if share * np.maximum(0, shares // share).sum() >= choice * needed.max():
             break

@@ -19,15 +19,16 @@ from tasuki.rollout.hardware import restarts
 from tasuki.rollout.indexed import inverted, keys_where
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.necessities import needs_by_switch
-from tasuki.rollout.plans import Plan, plans_of, unsettled_deployments
+from tasuki.rollout.necessities import needs_by_switch, outlasts_the_drains
+from tasuki.rollout.plans import Plan, plans_of, unsettled, unsettled_deployments
 from tasuki.rollout.recalls import end_recalls, recall_before_first_routes, recall_for_edits
 from tasuki.rollout.room import (
+    releases_by_host,
     wanted_segments,
 )
 from tasuki.rollout.router import Router, route_job
 from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Node
+from tasuki.rollout.state import Node, State
 from tasuki.rollout.switches import (
     are_flows_waiting,
     has_waited,
@@ -105,7 +106,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     if are_flows_waiting(situation):
         # They have no routes yet, so nothing would show that they need the next switch too.
         return situation
-    to_load = _due(situation, lacking)
+    to_load = _due(situation, _longest_awaited_first(state, lacking))
     is_rest_awaited = _awaiting_rest(situation) and not rest.are_routes_at_rest(situation)
     if is_rest_awaited or rest.flips_awaiting_rest(situation):
         to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
@@ -114,6 +115,17 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
             return (yield from _collect(situation, claims))
         to_load = _due(situation, to_restart)
     return (yield from _claim_harmless(situation, to_load, claims))
+
+
+def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:
+    """Order switches by the oldest release whose flip waits for each."""
+    oldest: dict[str, int] = {}
+    for plan in unsettled(state) if len(switches) > 1 else ():
+        if plan.coming and plan.coming is not plan.serving:
+            for segment, copy in plan.coming.copies():
+                if not copy.late and segment.id not in state.node(copy.switch).segments:
+                    oldest[copy.switch] = min(plan.coming.serial, oldest.get(copy.switch, state.serial))
+    return sorted(switches, key=lambda switch: oldest.get(switch, state.serial))
 
 
 def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
@@ -157,6 +169,7 @@ def _ready_to_drain(situation: Situation) -> list[str]:
     if not (maintained := state.under_maintenance()):
         return []
     awaiting = _awaiting_moves(plans_of(state)).keys() & maintained
+    awaiting -= _tired_of_waiting(situation, awaiting)
     ready = maintained - awaiting
     if ready and (
         len(awaiting) >= policy.fewest_in_a_crowd or (plan.is_crowded and (awaiting or plan.to_detour))
@@ -167,6 +180,23 @@ def _ready_to_drain(situation: Situation) -> list[str]:
                 return sorted(ready - plan.leaving)
             ready = ready.difference(*(each.routing.lasting for each in state.newest_generations().values()))
     return sorted(ready)
+
+
+def _tired_of_waiting(situation: Situation, awaiting: set[str]) -> set[str]:
+    """Pick the switches that were asked for long ago, and whose copies each have another in service.
+
+    The request's age is stored, so a drain ends even if leaders change faster than moves finish.
+    """
+    state, policy, tired = situation.state, situation.policy, set()
+    for request in state.maintenance.values() if awaiting else ():
+        wave_s = max(model.reprogram_ms for model in situation.network.models) / 1000
+        patience_s = policy.stalled_after_s + policy.patience_s(len(request.switches))
+        if situation.now_s > request.created_s + patience_s + policy.most_moves * wave_s:
+            for switch in awaiting.intersection(request.switches):
+                releases = releases_by_host(state.releases)[switch].values()
+                if all(outlasts_the_drains(situation, release) for release in releases):
+                    tired.add(switch)
+    return tired
 
 
 @inverted

@@ -3,24 +3,20 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
-from statistics import fmean
 
 from tasuki.place import Chain, first_limits
 from tasuki.place.hosts import Site, idle_share_is_low
 from tasuki.place.hosts.room import KEPT_IDLE_SHARE
-from tasuki.place.scraps import fills_a_switch, plan_carving
+from tasuki.place.scraps import hosts_wanted, plan_carving
 from tasuki.rollout import intent
 from tasuki.rollout.jobs import Outcome, Procedure
 from tasuki.rollout.occupancies import occupancy
 from tasuki.rollout.queue import Queue, Rank
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Release
 from tasuki.split import Carving
 
 _FEWEST_IN_A_BURST = 4
-_HOSTS_PER_COPY = 0.8
 
 
 def is_crowded(situation: Situation) -> bool:
@@ -30,8 +26,11 @@ def is_crowded(situation: Situation) -> bool:
 
 
 def lacks_idle_switches(situation: Situation) -> bool:
-    in_use, programmable = len(wanted_segments(situation.state)), situation.network.census.switches
-    return in_use > (1 - KEPT_IDLE_SHARE) * programmable and is_crowded(situation)
+    return is_crowded(situation) and idle_share(situation) < KEPT_IDLE_SHARE
+
+
+def idle_share(situation: Situation) -> float:
+    return len(idle_switches(situation)) / max(1, len(situation.network.census.whole_switches))
 
 
 def drains_exceed_idle_switches(situation: Situation) -> bool:
@@ -39,9 +38,9 @@ def drains_exceed_idle_switches(situation: Situation) -> bool:
     requested = situation.state.requested()
     if not requested or situation.observed.down.keys() - requested or not is_crowded(situation):
         return False
-    idle = idle_switches(situation)
-    spare = [name for name in idle - requested if situation.fabric.switches[name].model.stages]
-    return len(requested - idle) > len(spare)
+    return len(wanted_segments(situation.state).keys() & requested) > len(
+        idle_switches(situation) - requested
+    )
 
 
 def twins(situation: Situation) -> dict[str, set[str]]:
@@ -55,7 +54,7 @@ def twins(situation: Situation) -> dict[str, set[str]]:
 
 
 def idle_switches(situation: Situation) -> frozenset[str]:
-    return frozenset(situation.fabric.switches).difference(wanted_segments(situation.state))
+    return situation.network.census.whole_switches.difference(wanted_segments(situation.state))
 
 
 def undoes_carving(situation: Situation, old: Chain, new: Chain) -> bool:
@@ -66,54 +65,6 @@ def undoes_carving(situation: Situation, old: Chain, new: Chain) -> bool:
     return saves_little and len(new.segments) < len(old.segments) and is_crowded(situation)
 
 
-@dataclass(frozen=True, slots=True)
-class Sparse:
-    """The switches that hold one segment of a release and nothing else, and that it leaves partly empty."""
-
-    deployment: Deployment
-    release: Release
-    switches: frozenset[str]
-
-
-class Compaction:
-    """Chooses the switches that the background work tries to empty next."""
-
-    def __init__(self) -> None:
-        self._last_s = -math.inf
-        self._tried_s: dict[str, float] = {}
-
-    def next_due(self, situation: Situation) -> Sparse | None:
-        """Return the hosts of the smallest segment that has not been tried lately."""
-        state, policy, now_s = situation.state, situation.policy, situation.now_s
-        if situation.observed.down or 0 <= now_s - self._last_s < policy.compact_every_s:
-            return None
-        self._last_s, wanted = now_s, wanted_segments(state)
-        # Pieces take many switches out of service for a moment, and edits would wait for those.
-        edited_s = max((version.acknowledged_s for version in state.versions.values()), default=-math.inf)
-        is_urgent = len(wanted) > (1 - KEPT_IDLE_SHARE / 3) * situation.network.census.switches
-        if not is_urgent and 0 <= now_s - edited_s < policy.compact_after_edits_s:
-            return None
-        self._tried_s = {
-            name: at_s for name, at_s in self._tried_s.items() if at_s > now_s - policy.compact_again_after_s
-        }
-        found = {}
-        for deployment in state.deployments.values():
-            release = state.release(deployment.target)
-            if release is None or deployment.paused or deployment.serving != deployment.target:
-                continue
-            for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
-                alone = frozenset(copy.switch for copy in copies if len(wanted.get(copy.switch, ())) == 1)
-                if not alone or segment.id in self._tried_s:
-                    continue
-                if not fills_a_switch(segment, situation.fabric.switches[min(alone)].model):
-                    found[segment.needs.totals().sram_blocks, segment.id] = Sparse(deployment, release, alone)
-        if not found:
-            return None
-        _, segment_id = smallest = min(found)
-        self._tried_s[segment_id] = now_s
-        return found[smallest]
-
-
 class Arrivals:
     """Lets only a few first versions be placed at a time, once those under way might crowd the fabric.
 
@@ -122,17 +73,17 @@ class Arrivals:
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
-        self._copies: list[int] = []
         self._queue = Queue(
             now, lambda _: now().policy.arrivals_when_crowded if self.would_fill_the_fabric() else math.inf
         )
+        self._chains: list[Chain] = []
 
     def in_turn(self, chain: Chain, placing: Procedure[Outcome]) -> Procedure[Outcome]:
-        self._copies.append(copies := len(chain.segments) * chain.service.copies)
+        self._chains.append(chain)
         try:
             return (yield from self._queue.in_turn(Rank.FIRST_VERSION, placing))
         finally:
-            self._copies.remove(copies)
+            self._chains.remove(chain)
 
     def would_fill_the_fabric(self) -> bool:
         """Say whether the first versions that wait would leave too few switches idle.
@@ -141,12 +92,10 @@ class Arrivals:
         """
         situation = self._now()
         programmable = situation.network.census.switches
-        if not self._copies or situation.memory.newcomers.total() < _FEWEST_IN_A_BURST:
+        if not self._chains or situation.memory.newcomers.total() < _FEWEST_IN_A_BURST:
             return False
-        wanted = _HOSTS_PER_COPY * fmean(self._copies) * situation.memory.newcomers.total()
-        return idle_share_is_low(
-            programmable - len(wanted_segments(situation.state)) - int(wanted), programmable
-        )
+        wanted = hosts_wanted(self._chains, situation.memory.newcomers.total())
+        return idle_share_is_low(programmable - len(wanted_segments(situation.state)) - wanted, programmable)
 
 
 def find_carving(

@@ -14,6 +14,7 @@ from tasuki.place import (
     next_limits,
     refusal_of,
 )
+from tasuki.place.scraps import saves_room
 from tasuki.rollout import crowding, making_room, rest
 from tasuki.rollout.drafts import Unfinished, is_worth_a_draft
 from tasuki.rollout.growth import room_left
@@ -118,6 +119,7 @@ class Fitter:
         self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
     ) -> Procedure[Fitted | Refusal]:
         """Give a split to `fit`. Pieces that add no byte go before a wait for room, and others after it."""
+        carved = None
         if crowding.is_crowded(self._now()) and not rest.is_at_rest(self._now()):
             self._placer.would_rather_carve.add(subject.deployment)
             try:
@@ -132,9 +134,11 @@ class Fitter:
             finally:
                 self._placer.would_rather_carve.discard(subject.deployment)
         outcome = yield from fit(compiled)
-        if isinstance(outcome, Refusal):
-            return (yield from self.fit_in_pieces(subject, compiled, fit, outcome))
-        return outcome
+        if not isinstance(outcome, Refusal):
+            return outcome
+        if carved and lacks_room(outcome) and not isinstance(in_pieces := (yield from fit(carved)), Refusal):
+            return in_pieces
+        return (yield from self.fit_in_pieces(subject, compiled, fit, outcome))
 
     def fit_in_pieces(
         self, subject: Subject, compiled: Compiled, fit: Fit[Fitted], refusal: Refusal
@@ -187,7 +191,10 @@ class Fitter:
         job = self.compile_job(subject, replace(limits, carving=carving), outlook.policy.carving_search_s)
         job = replace(job, may_keep_split=False, split_to_carve=whole.blobs.get(whole.build.split, b""))
         carved = yield from self.compile(job, subject.tenant)
-        return carved if isinstance(carved, Compiled) and carved.build.chain != whole.build.chain else None
+        if isinstance(carved, Refusal) or carved.build.chain == whole.build.chain:
+            return None
+        is_wasteful = spares_idle_switches and not saves_room(whole.build.chain, carved.build.chain)
+        return None if is_wasteful else carved
 
     def _is_kept_beyond(self, limits: Limits, subject: Subject, build: Build) -> bool:
         """Say whether a build has kept an earlier split, which was made for larger switches than these."""

@@ -19,7 +19,7 @@ from tasuki.rollout.phases import phases_of
 from tasuki.rollout.place_jobs import Move
 from tasuki.rollout.situation import Memory, Situation
 from tasuki.rollout.state import Build, Deployment, Release, State
-from tasuki.rollout.upkeep import subject_of
+from tasuki.rollout.submissions import subject_of
 from tasuki.rollout.wanted_moves import wanted_moves
 
 _USUAL_GENERATION_S = 0.15

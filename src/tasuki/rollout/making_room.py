@@ -80,7 +80,7 @@ class RoomMaker:
         """Find moves after which the version fits the fabric at rest, and change nothing."""
         while self._searches < self._now().policy.most_searches_for_room:
             situation = rest.at_rest(self._now())
-            movable = _movable(situation.state)
+            movable = _movable(situation.state, self._deployment)
             known = situation.state.deployments.get(self._deployment)
             if not movable.keys() - {build.chain.name} or (known and known.name not in movable):
                 return None
@@ -232,10 +232,11 @@ def _release_at_rest(state: State, deployment: Deployment) -> Release | None:
     return state.release(deployment.serving) if is_at_rest else None
 
 
-def _movable(state: State) -> _Movable:
-    """Return by name the deployments that may be asked to move, each with its release."""
+def _movable(state: State, asking: str) -> _Movable:
+    """Return by name the deployments that may move, each with its release. The one `asking` may be stuck."""
     movable = {}
     for deployment in state.deployments.values():
-        if release := _release_at_rest(state, deployment):
+        unstuck = replace(deployment, stuck=()) if deployment.id == asking else deployment
+        if release := _release_at_rest(state, unstuck):
             movable[deployment.name] = deployment, release
     return movable

@@ -60,3 +60,10 @@ def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
         )
         needs.append(Necessity(frozenset(situation.fabric.neighbours.get(endpoint, ())), reason))
     return needs
+
+
+def outlasts_the_drains(situation: Situation, release: Release) -> bool:
+    """Say whether a release has copies on switches under maintenance, and one of each segment elsewhere."""
+    requested = situation.state.requested()
+    away = requested.union(situation.observed.down)
+    return not requested.isdisjoint(release.switches) and not any(map(away.issuperset, release.hosts))

@@ -115,6 +115,14 @@ class Placer:
         def is_free() -> bool:
             return all(map(self._now().up, planned.hosts())) and isinstance(deciding(self._now()), State)
 
+        # Steady edits never let a crowded fabric rest. They may take the planned room, and free other room.
+        while crowding.is_crowded(self._now()) and self._now().now_s < deadline_s:
+            next_try_s = self._now().now_s + self._now().policy.place_again_when_crowded_s
+            yield from rest.until_free(self._now, next_try_s, is_free, stalled=placing.stalled)
+            if self._now().now_s < next_try_s:
+                break
+            if isinstance(sooner := (yield from self._place_in_turn(placing)), State):
+                return sooner
         yield from rest.until_free(self._now, deadline_s, is_free, stalled=placing.stalled)
         if is_free():
             outcome = yield from self.candidates.accept(placing.deployment, deciding)

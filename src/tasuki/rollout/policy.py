@@ -106,6 +106,8 @@ class Policy:
     """Nor sooner than so many times what its step took. Slow ones would leave no time for anything else."""
     wait_for_rest_s: float = 10.0
     """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
+    place_again_when_crowded_s: float = 0.75
+    """Meanwhile it is placed again this often, on a crowded fabric."""
     give_way_s: float = 2.0
     """A later edit stands back for such an edit this long at most, which is about one rollout."""
     move_after_s: float = 1.0
@@ -114,6 +116,9 @@ class Policy:
     """A move that found no room is tried again only once the facts have changed, and no sooner than this."""
     most_moves: int = 4
     """How often a deployment may move with no new request or failure, before it is reported as stuck."""
+    crowded_move_s: float = 6.0
+    """On a crowded fabric a drain waits this long for a move that has found no room. The search goes on."""
+    most_compactions_for_a_move: int = 6
     most_versions_behind: int = 3
     """Once edits have overtaken each other so often, a drain or a rebuild no longer waits for their flip."""
 

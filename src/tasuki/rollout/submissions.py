@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from tasuki.errors import ConflictError
 from tasuki.fabric import Service
 from tasuki.place import (
     Placement,
@@ -13,7 +14,10 @@ from tasuki.rollout.state import (
     Build,
     Deployment,
     EntriesChange,
+    Release,
+    State,
     Tenant,
+    version_key,
 )
 
 
@@ -93,3 +97,11 @@ class Subject:
     tenant: str | None = None
     clears_arrays: bool = False
     restores: int | None = None
+
+
+def subject_of(state: State, deployment: Deployment, release: Release) -> Subject:
+    """Describe the version of a release, to have it split or placed again."""
+    version = state.versions.get(version_key(deployment.id, release.version))
+    if version is None:
+        raise ConflictError(f"{deployment.name} has changed meanwhile.")
+    return Subject(deployment.id, deployment.name, release.version, version.document, release.chain.service)

@@ -15,14 +15,16 @@ from tasuki.place import Placement, first_limits, lacks_room
 from tasuki.rollout import crowding, intent, spreading, trading
 from tasuki.rollout.admission import Admission
 from tasuki.rollout.budget import Budget, generations_to_reprogram
+from tasuki.rollout.compaction import Compaction, Sparse
 from tasuki.rollout.indexed import mapped
 from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
-from tasuki.rollout.place_jobs import Move, find_placement
+from tasuki.rollout.necessities import outlasts_the_drains
+from tasuki.rollout.place_jobs import Move
 from tasuki.rollout.searches import Searches, gain
-from tasuki.rollout.shortening import Shortening, find_shorter, is_less_safe, release_at_rest
+from tasuki.rollout.shortening import Shortening, find_shorter, release_at_rest
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Build, Deployment, Release, State, version_key
-from tasuki.rollout.submissions import Subject
+from tasuki.rollout.state import Build, Deployment, Release, State
+from tasuki.rollout.submissions import subject_of
 from tasuki.rollout.wanted_moves import (
     down_switches,
     facts_of_a_move,
@@ -86,7 +88,7 @@ class Upkeep:
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._shortening = Shortening(now().now_s)
         self._looked_at_all_s = -float("inf")
-        self._compaction, self._compacting_budget = crowding.Compaction(), Budget()
+        self._compaction, self._compacting_budget = Compaction(now, admission), Budget()
 
     def due(self) -> Iterator[Procedure[None]]:
         """Yield the work that should begin now."""
@@ -140,7 +142,9 @@ class Upkeep:
             release = stuck_if_it_fails(state, deployment, move)
             if deployment.is_stuck_on(release):
                 continue
-            if situation.now_s > since_s + patience_s:
+            is_long_search = name in self._first_refusals and crowding.is_crowded(situation)
+            is_long_search &= outlasts_the_drains(situation, move.old)
+            if situation.now_s > since_s + (policy.crowded_move_s if is_long_search else patience_s):
                 yield _report_stuck(release, self._first_refusals.get(name, _STILL_SEEKING))
             else:
                 self._awaited_since_s[name] = since_s
@@ -262,7 +266,8 @@ class Upkeep:
             if isinstance(carved, State):
                 return carved
             if lacks_room(refusal) and (
-                state := (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
+                state := (yield from self._compaction.until_it_fits(partial(fit, Compiled(old.build, {}))))
+                or (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
             ):
                 return state
             outcome = yield from self._admission.fitter.first_split_that_fits(subject, fit)
@@ -413,28 +418,10 @@ class Upkeep:
             return False
         return self._compacting_budget.allows(situation.now_s) and not self._are_edits_crowding()
 
-    def _compact(self, sparse: crowding.Sparse) -> Procedure[None]:
-        """Move a segment from switches that it has to itself into scraps, whole or else in pieces."""
-        name, old = sparse.deployment.id, sparse.release
-        move = Move(old, self._now().switches_to_avoid() | sparse.switches)
-        whole, subject = Compiled(old.build, {}), subject_of(self._now().state, sparse.deployment, old)
-        carving = self._admission.fitter.carve(
-            subject, whole, spares_idle_switches=True, leaving=sparse.switches
-        )
-        new = (yield from carving) or whole
-        if intent.lowers_the_mtu(old, new.build, self._now().fabric.mtu_bytes):
-            return
-        arguments = name, new.build.chain, move, crowding.idle_switches(self._now()), 0, None
-        placement = yield from in_worker(self._now(), partial(find_placement, *arguments))
-        if isinstance(placement, Refusal) or is_less_safe(old, placement):
-            return
-        if new.blobs:
-            yield ForBlobs(new.blobs)
-        why = "Copies move closer together, so that idle switches are left for drains."
-        decide = partial(intent.rearrange, old=old, build=new.build, placement=placement, why=why)
-        outcome = yield from self._admission.candidates.accept(name, decide)
-        per_s = self._now().policy.improving_generations_per_s
-        self._compacting_budget.spend(self._now().now_s, _cost(outcome, name), per_s=per_s)
+    def _compact(self, sparse: Sparse) -> Procedure[None]:
+        if state := (yield from self._compaction.vacate(sparse)):
+            per_s = self._now().policy.improving_generations_per_s
+            self._compacting_budget.spend(self._now().now_s, _cost(state, sparse.deployment.id), per_s=per_s)
 
     # Shorter routes
 
@@ -467,14 +454,6 @@ def _cost(outcome: State | Refusal, deployment: str) -> int:
         copy.switch for segment, copy in copies if segment.id not in outcome.node(copy.switch).segments
     }
     return 1 + generations_to_reprogram(outcome, lacking)
-
-
-def subject_of(state: State, deployment: Deployment, release: Release) -> Subject:
-    """Describe the version of a release, to have it split or placed again."""
-    version = state.versions.get(version_key(deployment.id, release.version))
-    if version is None:
-        raise ConflictError(f"{deployment.name} has changed meanwhile.")
-    return Subject(deployment.id, deployment.name, release.version, version.document, release.chain.service)
 
 
 def _targets(situation: Situation) -> frozenset[int | None]:

@@ -156,6 +156,11 @@ class Site:
 
     @cached_property
     def idle(self) -> Mask:
+        """The empty switches that are large enough for any usual segment."""
+        return self.empty & self.network.mask(self.network.census.whole_switches)
+
+    @cached_property
+    def empty(self) -> Mask:
         """The open switches that hold nothing."""
         own = self.network.mask(copy.switch for _, copy in each_copy(self.serving))
         return np.asarray(self.open & ~own & (self.free == self.capacity).all(axis=1))
@@ -163,7 +168,7 @@ class Site:
     @cached_property
     def is_crowded(self) -> bool:
         return self.others.is_filling_up or idle_share_is_low(
-            int(self.idle.sum()), self.network.census.switches
+            int(self.empty.sum()), self.network.census.switches
         )
 
     @property
@@ -182,7 +187,7 @@ class Site:
         vacated = [
             switch for switch, held in self.serving_segments.items() if held and held.keys() <= self.retiring
         ]
-        surplus = self.idle.sum() - KEPT_IDLE_SHARE * self.network.census.switches
+        surplus = self.idle.sum() - KEPT_IDLE_SHARE * len(self.network.census.whole_switches)
         return float((is_alone & self.network.mask(vacated)).sum() + max(0, surplus))
 
     def model(self, switch: str) -> SwitchModel:

@@ -13,6 +13,7 @@ from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, singl
 from tasuki.place.network import Vector, View
 from tasuki.place.routes import Traffic
 from tasuki.place.search.effort import Effort
+from tasuki.place.search.one_wave import with_late_spares
 from tasuki.place.search.proposal import Faults, propose
 
 _ATTEMPTS = 6
@@ -56,6 +57,8 @@ class QuickSearch:
                 failures.append([blockers.of_shortage(self._site, copies)])
                 tactics = self._reserving_for(copies.segment, tactics)
                 continue
+            if tactics.chains <= 1 and not tactics.hops_bind:  # Otherwise further copies carry traffic.
+                copies = with_late_spares(self._site, self._prices, copies)
             found = propose(self._site, view, copies, self._effort)
             if isinstance(found, Faults):
                 failures.append(found.reasons)
