@@ -169,6 +169,7 @@ One that is *superseded in part* says at its top by what.
 - [A million rows](runs/a-million-rows.md)
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
+- [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
 
 ## Bugs
 

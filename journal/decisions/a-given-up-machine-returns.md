@@ -28,7 +28,7 @@ A switch loses routes with packets in them only if the routes closed without it,
 
 No sweep reaches a rack behind a cut. An age limit in every buffer would break the promise that packets outlast any time with no leader. To fence the rack like its switches would lose what it took in after the healing.
 One more kind of sweep was built, only for such a rack, which dropped what was over 10 s old. It is in the commit "Keep edits going beside a given-up machine, and mend its return".
-It worked in the simulator, and dropped nothing in the real run below, so it was taken out. My guess is that the rack heard of new routes first, and its packets entered them afresh. **This is not mended.**
+It worked in the simulator, and dropped nothing in the real run below, so it was taken out. My guess is that the rack heard of new routes first, and its packets entered them afresh. It was [mended later](#stale-packets).
 
 ## Counts that were 6 s behind and did not say so
 
@@ -49,3 +49,28 @@ One run, on three cores that a test suite shared. **It does not pass:** eleven v
 
 `overestimates_have_a_cause` and `counts_are_shown` broke in both. Five broke only in the second: `flows_keep_order`, `writes_end`, and three about packets that were sent up to 5 s before the kill
 (`changes_lose_nothing`, `errands_lose_nothing`, `primaries_hear_everything`). Starved cores would explain those five, which was not shown.
+
+## A sweep needs evidence
+
+The last false `no_path` came from sweeps. In the record, the lost packets were sent in the 0.8 s after the healing, and dropped while the machine's switches came back one by one.
+120 simulated returns at random did not lose a later packet, since simulated probes answer at once. Two scenarios built by hand did:
+
+- A silent leaf counted as awake while it lay behind a switch that answered probes. Once that switch was back in reach, and had yet to probe the leaf, the leaf counted as dead. One such step was enough for a sweep.
+- A sweep was due 1.5 s after the last was *ordered*. If that one reached its node late, it found packets from after the healing, and no probe had time to answer.
+
+A sweep now needs failed probes on every way, and comes 0.5 s or more after the node has confirmed the last. It still trusts that a probe which can be answered is so within that time.
+To date each lost ping would end that trust, but takes 2.2 s for each sweep, and counts may be only 5 s behind. That was not built.
+
+## Stale packets
+
+The order to drop them has to come with the routes, since it loses any race against them. So a generation names the nodes that this leader has missed for 15 s, and those drop what is older than 14 s as it wakes.
+The latest packet came after 14.8 s, and not 99 s. With no leader nothing expires, as before.
+
+## Counts that were late, or not shown
+
+| cause | change | by itself |
+|---|---|---|
+| After 3 s of withholding, one read was let through, and all the others waited another 3 s. | All reads pass for 0.5 s. | `counts_are_shown` holds. |
+| Each edit made packets wait on other switches, and each switch began with the grace of 2.25 s that is meant for a short pause. | A deployment gets that grace once. | Drops were 3.3 s behind and not 4.9 s, in the simulator with an edit every 3 s. |
+
+Edits were refused between the operator's word and the minute after which it counts: the rehearsal took the machine's switches for drained, and no longer for failed.

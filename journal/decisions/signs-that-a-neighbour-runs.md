@@ -42,3 +42,9 @@ A node that has stood still for 0.45 s ends all its sessions if it was fenced me
 | **A node that fences says so, in the session's last bytes** | Chosen. Nothing else is taken for a fence. |
 
 Those bytes find no room in a full socket, so 32 KB of unread data still count as a fence. A drained switch leaves no packets unread, since it has waited for each `Confirm`. A switch that crashes under heavy traffic may.
+
+## A network that answers at once is not full
+
+That cost was needless wherever every datagram came back at once. So a node now sends four at each check, and is patient only if some answer of the last 10 s was lost, or took over 0.1 s.
+With 25% lost each way, `benchmarks.congestion` still fenced nobody and lost none of 150,221 packets, in one run. A queue that favours small flows could let all datagrams through while TCP starves. That was not tried.
+TCP's own signs do not serve: an acknowledged probe says nothing of the way back, and a firewall looks like loss.

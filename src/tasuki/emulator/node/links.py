@@ -217,7 +217,8 @@ class Links:
                 self._silent_checks[link] += 1
                 fence_checks = _CHECKS_PER_FENCE * self._dead_interval(link)
                 if self._silent_checks[link] >= fence_checks:
-                    _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
+                    if link.session:  # A dial to a lost machine fails every second while it is away.
+                        _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
                     link.announce_fence()
                     self._fail(link, "silence")
                 elif link.session and 3 * self._silent_checks[link] >= fence_checks:
