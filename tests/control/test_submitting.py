@@ -44,6 +44,8 @@ from tests.support.keyrings import keyring
 from tests.support.p4runtime import document
 from tests.support.programs import replicating, samples
 from tests.support.programs.lab import OLD_RULE, Shape, route, rule
+from tests.support.programs.large_tables import large_program
+from tests.support.programs.large_tables import rows as large_rows
 from tests.support.waiting import until
 
 PATH = "/v1/deployments/app"
@@ -513,3 +515,15 @@ async def test_an_edit_finds_no_meters_in_a_deployment_that_has_gone_since_it_be
     known = intent.find(app.leader.state, "app")
     assert (await app.http.delete(PATH)).status_code == 204
     assert await app.leader.entries.meter_rates(replace(known, target=app.leader.state.serial + 1)) == {}
+
+
+async def test_rows_that_fill_a_table_are_not_charged_to_the_rate_of_bytes_but_those_that_come_again_are(app):
+    await app.put(
+        {"program": json.loads(p4.dump_program(large_program(1000))), "p4info": None, "cpu_port": None}
+    )
+    writes, charged = app.leader.entries._writer.deployment(app.leader.state.named("app").id), []
+    for verb, count in (("insert", 400), ("delete", 400), ("insert", 400), ("delete", 400), ("insert", 800)):
+        before = writes.written_bytes
+        assert (await app.write(**{verb: large_rows(range(1000, 1000 + count))})).status_code == 200
+        charged.append(writes.written_bytes - before)
+    assert charged[0] == 0 and charged[2] == charged[4] > charged[1] > 0

@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from itertools import accumulate, chain, compress, islice, repeat, zip_longest
+from itertools import accumulate, chain, compress, groupby, islice, repeat, zip_longest
 from typing import NamedTuple
 
 import msgspec
@@ -71,6 +71,21 @@ class Contents:
         for view in self.fixed_views:
             for key, old, value in zip_longest(keys, olds, values):
                 view.note_change(space, key, old, value)
+
+    def insert_all(self, space: Space, keys: list[bytes], values: list[bytes], size_bytes: int) -> bool:
+        """Add items of so many bytes to a plain space. If any key is held or repeated, change nothing."""
+        held = self.spaces[space]
+        count_before = len(held)
+        deque(map(held.setdefault, keys, values), maxlen=0)
+        if len(held) < count_before + len(keys):
+            while len(held) > count_before:
+                held.popitem()
+            return False
+        self.size_bytes += size_bytes
+        for view in self.fixed_views:
+            for key, value in zip(keys, values, strict=True):
+                view.note_change(space, key, None, value)
+        return True
 
     def copy_to_read(self) -> "Contents":
         """Return the items as they are now. The copy must not be written to."""
@@ -346,6 +361,12 @@ class Transaction:
         self.steps += zip(repeat(space), keys, olds, values or repeat(None))
         self._last_steps.clear()  # No later step may be folded into one before these.
 
+    def insert_all(self, space: Space, keys: list[bytes], values: list[bytes], size_bytes: int) -> bool:
+        if is_done := self.contents.insert_all(space, keys, values, size_bytes):
+            self.steps += zip(repeat(space), keys, repeat(None), values)
+            self._last_steps.clear()
+        return is_done
+
     def roll_back(self, kept_steps: int = 0) -> Iterator[None]:
         """Take steps back. It yields after each `Step`, and may be begun again if it is left there."""
         step = items.Step(_TAKEN_BACK_IN_A_STEP)
@@ -377,8 +398,8 @@ class Transaction:
 
     def changes(self) -> Changes:
         changes: dict[Space, list[Change]] = defaultdict(list)
-        for space, key, old, value in self.steps:
-            changes[space].append(Change(key, value, old is None))
+        for space, steps in groupby(self.steps, operator.itemgetter(0)):
+            changes[space] += [Change(key, value, old is None) for _, key, old, value in steps]
         return changes
 
     def apply(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:

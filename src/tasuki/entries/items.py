@@ -6,7 +6,9 @@ walk. A new kind of thing to write needs a `Kind`, a case in `pack` and `unpack`
 """
 
 import enum
+import operator
 import re
+import struct
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -33,7 +35,7 @@ ORDER_BITS = 24
 FIRST_WRITTEN_ORDER = 1 << ORDER_BITS
 """An inserted row's order is its revision and then its place in the write, so it is after all of a file's."""
 
-_ORDER_BYTES = 8
+_ORDER_BYTES, _pack_order = 8, struct.Struct("!Q").pack
 _LARGEST_PLAIN_NUMBER = (1 << 64) - 1
 
 _Number = int | bytes
@@ -158,6 +160,11 @@ def encode_body(body: Body | ShallowBody) -> bytes:
 def value_of(order: int, body: bytes) -> bytes:
     """Join an encoded body to its order. Of two rows with one priority, that of lower order wins."""
     return order.to_bytes(_ORDER_BYTES) + body
+
+
+def values_of(orders: Iterable[int], bodies: Iterable[bytes]) -> list[bytes]:
+    """Return the `value_of` each order and its body."""
+    return list(map(operator.add, map(_pack_order, orders), bodies))
 
 
 def order_in(value: bytes) -> int:

@@ -66,7 +66,8 @@ class DeploymentWrites:
         self.revision = stored.head.revision
         self._lineages_in_use: set[int] = set()
         self.written_bytes = 0
-        """What all the writes that this leader has decided take, in the log and on a switch."""
+        """What the writes that this leader has decided take, in the log and on a switch, but for growth."""
+        self._most_rows: dict[Space, int] = {}
         self.logs = stored.logs
         self.feeding = Feeding(stored.head.revision, stored.logs)
         self.releases: list[Release] = []
@@ -375,7 +376,7 @@ class DeploymentWrites:
             raise
         if changes := transaction.changes():
             self._note(revision, changes)
-            self.written_bytes += transaction.size_bytes
+            self.written_bytes += transaction.size_bytes - self._growth_bytes(transaction)
             for lineage in changes.keys() & self._opened.keys() if transaction.unlogged_bytes else ():
                 self.logs[lineage].unlogged_bytes += transaction.unlogged_bytes
             for space, own in changes.get(latest.build.lineage, {}).items():
@@ -389,6 +390,19 @@ class DeploymentWrites:
                     write.repeatable.key, structs.replace(receipt, leaves_cells=write.leaves_cells)
                 )
         return Written(latest.version, self.revision, rejections, write.progress)
+
+    def _growth_bytes(self, transaction: JointTransaction) -> int:
+        """Return what those rows take by which runs make a table larger than it has been in this term.
+
+        A table's size bounds those. Only rows that come and go need a limit on their rate.
+        """
+        growth_bytes, spaces = 0, transaction.latest_contents.spaces
+        for space, count, size_bytes in transaction.inserted_in_runs:
+            most_rows = self._most_rows.get(space, 0)
+            grown = min(count, max(0, len(spaces[space]) - most_rows))
+            self._most_rows[space] = most_rows + grown
+            growth_bytes += size_bytes * grown // count
+        return growth_bytes
 
     def require_unused(self, repeatable: Repeatable) -> None:
         """Raise if a request's key is another's."""

@@ -23,7 +23,15 @@ from tasuki.entries import (
 from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
-from tasuki.entries.items import SESSION_SPACES, Step, body_in, order_in, own_calls_in, sources_in, value_of
+from tasuki.entries.items import (
+    SESSION_SPACES,
+    Step,
+    body_in,
+    order_in,
+    own_calls_in,
+    sources_in,
+    values_of,
+)
 from tasuki.entries.rows import rates_table
 from tasuki.entries.runs import Run
 from tasuki.p4.key_conversion import CannotFollowError
@@ -91,6 +99,12 @@ class JointTransaction:
         self._step = Step(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
         self.size_bytes = self.unlogged_bytes = 0
+        self.inserted_in_runs: list[tuple[Space, int, int]] = []
+        """The space, the number of rows and the `size_bytes` of each run of inserts."""
+
+    @property
+    def latest_contents(self) -> Contents:
+        return self._own.contents
 
     def apply(self, update: CheckedUpdate, order: int) -> Generator[None, None, Rejection | None]:
         """Carry out one update everywhere, or else nowhere. It yields after each `Step`."""
@@ -140,13 +154,13 @@ class JointTransaction:
         space, keys, contents = run.space, run.keys, self._own.contents
         if self._newest or not contents.is_plain(space) or not self._is_plain_everywhere(space):
             return False
-        olds, is_an_insert = list(map(contents.spaces[space].get, keys)), run.verb is Verb.INSERT
-        if olds.count(None) != is_an_insert * len(keys) or len(set(keys)) < len(keys):
-            return False
-        orders = (
-            range(first_order, first_order + len(keys)) if is_an_insert else map(order_in, filter(None, olds))
-        )
-        values = list(map(value_of, orders, run.bodies))
+        if is_an_insert := run.verb is Verb.INSERT:
+            values = values_of(range(first_order, first_order + len(keys)), run.bodies)
+        else:
+            olds = list(map(contents.spaces[space].get, keys))
+            if not all(olds) or len(set(keys)) < len(keys):
+                return False
+            values = values_of(map(order_in, filter(None, olds)), run.bodies)
         schemas = [version.schema for version in (self._latest, *self._others)]
         widest = max(schema.row_bytes[space.name] for schema in schemas)
         lengths = Counter(map(len, values))
@@ -154,7 +168,8 @@ class JointTransaction:
         padding_bytes = sum(
             max(0, widest - _USUAL_GROWTH * length) * count for length, count in lengths.items()
         )
-        size_bytes = sum(map(len, keys)) + values_bytes + padding_bytes
+        items_bytes = sum(map(len, keys)) + values_bytes
+        size_bytes = items_bytes + padding_bytes
         if (
             len(contents.spaces[space]) + is_an_insert * len(keys) > min(s.capacity(space) for s in schemas)
             or contents.size_bytes + size_bytes > MOST_BYTES
@@ -162,7 +177,12 @@ class JointTransaction:
             or self._work_bytes + values_bytes > _MOST_WORK_BYTES
         ):
             return False
-        self._own.put_all(space, keys, values, olds)
+        if not is_an_insert:
+            self._own.put_all(space, keys, values, olds)
+        elif self._own.insert_all(space, keys, values, items_bytes):
+            self.inserted_in_runs.append((space, len(keys), size_bytes))
+        else:
+            return False
         self.size_bytes += size_bytes
         self.unlogged_bytes += padding_bytes
         self._work_bytes += values_bytes
