@@ -211,7 +211,7 @@ class Fleet:
     def feed(self, node: str, feed: Feed) -> None:
         """Never waits, and the feed may be lost."""
         if controller := self._assignments.controller_of(node):
-            self._send(controller, messages.Relay(node, externs.pack_feed(feed)))
+            self._send(controller, messages.Relay(node, externs.pack(feed)))
 
     def heard_until_s(self) -> float:
         """On the monotonic clock. Later news may be stuck in a silent controller, or between two."""

@@ -19,7 +19,7 @@ from tasuki.emulator.device.connections import GuardedServer
 from tasuki.emulator.device.state import Device
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
 from tasuki.forwarding import NodeReport
-from tasuki.forwarding.feeds import Fed
+from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, encode_report, report_patch
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveEcho
@@ -129,7 +129,7 @@ class P4RuntimeServer:
             client.owed_echo = True
             client.wake.set()
         elif request.other.type_url == externs.FEED_URL and client is self._arbiter.primary:
-            feed = externs.unpack_feed(request.other.value)
+            feed: Feed = externs.unpack(request.other.value, Feed)
             self._device.replicas.feed(feed, functools.partial(_owe_answer, client))
         elif request.other.type_url == externs.CHANGE_URL:
             tasks.create_task(self._change(client, request.other.value))

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
-import zstandard
 from finsy.proto import p4r
 from google.protobuf import any_pb2
 
@@ -14,14 +13,12 @@ from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule, controller_queue
 from tasuki.forwarding.cpu_port import Origin
-from tasuki.forwarding.feeds import Feed
 from tasuki.forwarding.terms import Stamp
 from tasuki.wire.directory import NodeAddresses
 
 T = TypeVar("T")
 
 REPORT_URL = "tasuki/report"
-_LEAST_COMPRESSED_FEED_BYTES = 32 << 10
 FEED_URL = "tasuki/feed"
 CHANGE_URL = "tasuki/change"
 """A `Change`, and its outcome: a gRPC status code and a message."""
@@ -295,21 +292,6 @@ class CapturedPacket:
 
 
 pack = msgspec.msgpack.encode
-
-
-def pack_feed(feed: Feed) -> bytes:
-    """A long feed is compressed, since its rows shrink to a fifth, and two hops cost by the byte."""
-    packed = pack(feed)
-    return zstandard.compress(packed, level=-1) if len(packed) >= _LEAST_COMPRESSED_FEED_BYTES else packed
-
-
-def unpack_feed(packed: bytes) -> Feed:
-    try:
-        plain = zstandard.decompress(packed) if packed.startswith(zstandard.FRAME_HEADER) else packed
-    except zstandard.ZstdError as error:
-        raise InputError(f"A feed cannot be decompressed: {error}.") from None
-    feed: Feed = unpack(plain, Feed)
-    return feed
 
 
 def unpack(data: bytes, kind: type[T] | Any) -> T:
