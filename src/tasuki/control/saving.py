@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from functools import partial
 
 from tasuki.control.domain import Fleet
@@ -22,11 +22,15 @@ _CELLS_PER_S = 20_000
 """Checkpoints come less often if there are more counters than the leader can read beside its other work."""
 _COST_OF_A_READ = 100
 """In cells."""
+CELLS_IN_A_BATCH = 5000
+_GATHER_S = 0.03
 _LOOK_FOR_RETURNS_EVERY_S = 0.25
 _LOOK_FOR_LONE_OWNERS_EVERY_S = 0.1
 _STORE_LONE_CELLS_EVERY_S = 1.0
 _PAGES_PER_S, _STORED_BYTES_PER_S, _COMMITS_PER_S = 100, 1 << 20, 20
 """For all such registers together. Each is stored less often if there are many, or they are large."""
+
+Read = dict[CopyId, Arrays]
 
 
 async def read_cells(fleet: Fleet, holders: Mapping[str, tuple[str, ...]]) -> dict[str, CellsRead]:
@@ -69,6 +73,20 @@ def _with_unprotected_cells(generation: Generation) -> str | None:
     return generation.deployment if has_a_lone_holder or generation.keepers else None
 
 
+def in_batches(deployments: Iterable[str], costs: Mapping[str, int]) -> Iterator[list[str]]:
+    """Group deployments, by what each cost last time, to be read side by side and share their saves."""
+    batch, total = list[str](), 0
+    for name in deployments:
+        cost = costs.get(name, CELLS_IN_A_BATCH)
+        if batch and total + cost > CELLS_IN_A_BATCH:
+            yield batch
+            batch, total = [], 0
+        batch.append(name)
+        total += cost
+    if batch:
+        yield batch
+
+
 class Checkpoints:
     """Stores, now and then, what one crash would take: counters, and the registers that have no standby."""
 
@@ -82,6 +100,8 @@ class Checkpoints:
         self._situation = situation
         self._change = change
         self._packets_when_read: dict[CopyId, int] = {}
+        self._gathered: Read = {}
+        self._gathering: asyncio.Task[None] | None = None
         self.reading = Gates()
         """By deployment. Whoever reads its counts is inside, until they are added up or stored."""
         self.setting = Gates()
@@ -89,6 +109,7 @@ class Checkpoints:
 
     async def keep_up(self) -> None:
         """Until cancelled, store the counters of each deployment that has had packets since the last time."""
+        costs: dict[str, int] = {}
         while True:
             await asyncio.sleep(_CHECKPOINT_EVERY_S)
             situation = self._situation()
@@ -103,11 +124,15 @@ class Checkpoints:
                     self._packets_when_read[copy] = counted.total()
                 else:
                     due.setdefault(owner_of(copy.segment), {})[copy] = counted.total()
-            for packets in due.values():
-                read = await self.take(list(packets))
-                self._packets_when_read.update({copy: packets[copy] for copy in read})
-                cells = sum(len(each) for arrays in read.values() for each in arrays.values())
-                await asyncio.sleep((cells + len(packets) * _COST_OF_A_READ) / _CELLS_PER_S)
+            earlier_costs, costs = costs, {name: costs[name] for name in costs.keys() & counts.keys()}
+            for batch in in_batches(due, earlier_costs):
+                store = self._store_soon if len(batch) > 1 else self._store
+                found = await asyncio.gather(*(self._take(list(due[name]), store) for name in batch))
+                for name, read in zip(batch, found, strict=True):
+                    self._packets_when_read.update({copy: due[name][copy] for copy in read})
+                    cells = sum(len(each) for arrays in read.values() for each in arrays.values())
+                    costs[name] = cells + len(due[name]) * _COST_OF_A_READ
+                await asyncio.sleep(sum(costs[name] for name in batch) / _CELLS_PER_S)
 
     async def stand_in_for_standbys(self) -> None:
         """Until cancelled, store each register that has no standby: at once, and then as it changes.
@@ -157,22 +182,37 @@ class Checkpoints:
                 ]
             await self.take(overruled)
 
-    async def take(self, copies: list[CopyId]) -> dict[CopyId, Arrays]:
+    async def take(self, copies: list[CopyId]) -> Read:
         """Read and store these copies' counters. Returns those that it could."""
+        return await self._take(copies, self._store)
+
+    async def _take(self, copies: list[CopyId], store: Callable[[Read], Awaitable[object]]) -> Read:
         async with contextlib.AsyncExitStack() as gates:
             for deployment in sorted({owner_of(copy.segment) for copy in copies}):
                 await gates.enter_async_context(self.reading.shared(deployment))
-            return await self._take(copies)
+            found = await asyncio.gather(*map(self._read, copies))
+            read = {copy: arrays for copy, arrays in zip(copies, found, strict=True) if arrays is not None}
+            try:
+                if read:
+                    await store(read)
+            except TasukiError:
+                return {}
+            return read
 
-    async def _take(self, copies: list[CopyId]) -> dict[CopyId, Arrays]:
-        found = await asyncio.gather(*map(self._read, copies))
-        read = {copy: arrays for copy, arrays in zip(copies, found, strict=True) if arrays is not None}
-        try:
-            if read:
-                await self._change(partial(take_checkpoints, read=read))
-        except TasukiError:
-            return {}
-        return read
+    async def _store(self, read: Read) -> None:
+        await self._change(partial(take_checkpoints, read=read))
+
+    async def _store_soon(self, read: Read) -> None:
+        """Store these counts in one change with all others that come within a moment."""
+
+        async def store_gathered() -> None:
+            await asyncio.sleep(_GATHER_S)
+            gathered, self._gathered, self._gathering = self._gathered, {}, None
+            await self._store(gathered)
+
+        self._gathered |= read
+        self._gathering = self._gathering or asyncio.create_task(store_gathered())
+        await self._gathering
 
     async def _read(self, copy: CopyId) -> Arrays | None:
         """An answer counts only if the switch has the same pipeline before and after it."""
