@@ -68,6 +68,7 @@ class Assignments:
         self._cabled = cabled
         self._homes = homes(fabric, controllers)
         self._starting = set(controllers).difference(absent)
+        self._absent = frozenset(absent)
         self._heard_s: dict[str, float] = {}
         self._configs: dict[str, NodeConfig] = {}
         self._assigned: dict[str, _Assignment] = {}
@@ -167,13 +168,16 @@ class Assignments:
 
     def _share_out(self) -> None:
         """Send nodes home where they can go. Any other stays where it is, or gets a stand-in."""
-        alive = sorted(self._heard_s)
+        alive, expected = sorted(self._heard_s), sorted(self._starting.union(self._heard_s))
         moves: dict[str, list[str]] = defaultdict(list)
         releases: dict[str, list[str]] = defaultdict(list)
         for node, home in self._homes.items():
             present = self.controller_of(node)
             if present is None and alive and home not in self._starting:
-                moves[home if home in alive else stand_in(node, alive)].append(node)
+                # Those that are about to join count too, or the first would dial all the absent ones' nodes.
+                takers = expected if home in self._absent else alive
+                if (taker := home if home in alive else stand_in(node, takers)) in alive:
+                    moves[taker].append(node)
             elif present is not None and present != home and home in alive and node not in self._offers:
                 releases[present].append(node)
                 moves[home].append(node)
