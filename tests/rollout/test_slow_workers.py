@@ -20,6 +20,7 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.route_orders import RouteOrders
 from tasuki.rollout.router import route_job
+from tasuki.rollout.step_timing import StepTiming
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain
@@ -254,3 +255,12 @@ def test_an_edit_is_placed_before_first_versions_unless_those_have_long_waited(l
     slow.is_slow = is_the_first_placement
     assert all(isinstance(cluster.answer(ticket), Receipt) for ticket in tickets)
     assert "".join(dict.fromkeys(placed)) == order
+
+
+@pytest.mark.parametrize("took_s", [0.0, 0.125])
+def test_the_planner_stands_back_for_requests_only_as_long_as_its_last_step_took(took_s):
+    timing, situation = StepTiming(DEFAULT_POLICY), Scenario().situation
+    timing.note_step(situation)
+    timing.note_finished_step(situation, took_s)
+    timing.note_commits(later := replace(situation, now_s=situation.now_s + 0.2), 2)
+    assert timing.due_s(later) == later.now_s + took_s

@@ -538,8 +538,8 @@ class Reconciler:
         with self._memory.undone_on_failure():
             state = yield from planner.step(situation)
             yield from until(lambda: self._write is None)
-        self._timing.note_finished_step(situation)
         took_s = self._now_s - situation.now_s
+        self._timing.note_finished_step(situation, took_s)
         self._memory.put_off_drains(situation.now_s, self.policy.steps_between_retries * took_s)
         self._put_off_claims(was_slow=took_s >= self.policy.slow_step_s)
         if self.state is not situation.state:

@@ -10,6 +10,7 @@ class StepTiming:
     def __init__(self, policy: Policy) -> None:
         self._policy = policy
         self._last_step_s = -float("inf")
+        self._step_took_s = 0.0
         self._focus = Focus()
         self._seen_news: int | None = None
         self._not_before_s = -float("inf")
@@ -41,19 +42,20 @@ class StepTiming:
 
     def note_overstay(self) -> None:
         """Let the requests go first. The next step gets longer, so that even a very slow one ends."""
+        self._step_took_s = self._step_may_take_s
         self._step_may_take_s *= 2
         self.is_planners_turn = False
 
-    def note_finished_step(self, situation: Situation) -> None:
+    def note_finished_step(self, situation: Situation, took_s: float) -> None:
         """Shorten the allowance only after a step that put no slow work off, or that work would never end."""
+        self._step_took_s = took_s
         if situation.memory.could_wait_s == situation.now_s and not situation.memory.are_claims_put_off:
             self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
 
     def note_commits(self, situation: Situation, count: int) -> None:
         """Give requests that queued behind a step as long as it took, so that they share the next wave."""
         if count > 1 and not self.is_planners_turn and not Damage(situation).hit:
-            took_s = situation.now_s - self._last_step_s
-            self._not_before_s = situation.now_s + min(took_s, self._policy.longest_batching_s)
+            self._not_before_s = situation.now_s + min(self._step_took_s, self._policy.longest_batching_s)
         self._seen_news = None
         self.is_planners_turn = True
 
