@@ -27,6 +27,9 @@ large batches of generated programs. It was measured on a Zen 5 that was told no
 A `medium` cluster at 600,000 packets a second, with 7 edits, used 4.6 and 4.4 cores for switches before, and 4.2 and 4.6 after
 (88ecb274). That is no visible gain. The runs lasted 15 s, so most segments were still bytecode. Nothing was measured on 32 cores.
 
+On `small`, one run each, loaders took 1.9 s of processor time for four first versions before, and 0.9 after. For eight reprogrammings
+they took 1.4 and 0.9. Other roles' times moved by a third between those runs too.
+
 ## What each change gave
 
 | change | effect |
@@ -52,6 +55,9 @@ operations that AVX2 and AVX-512 both have, so the assembler is small. With it w
 The price is that processors other than x86-64 now stay on bytecode.
 
 I expected the count of instructions to matter. It is their bytes: the first AVX2 code, at 954 KB, was slower than the interpreter.
+
+The shared AVX2 comparison at first read a constant as if it were a whole slot. The fuzzer of programs caught that, and the fuzzer of bytecode
+did not, since its jumps compared only variables. A second measurement after the fix gave the same ratios within about a tenth.
 
 Keeping the scalar generator for small batches would mend their loss. It would also mean two generators and LLVM, so it was not kept.
 Code for a single lane exists for registers and for programs that make copies, and comes from the same arithmetic. Its speed was not measured.
