@@ -3,7 +3,8 @@
 [The first round](compiling-an-edit.md) left an edit of `kestrel` with 62 ms of reading and 313 ms of splitting before its placement, and the target leaves about 90 ms.
 The profile was flat: no function had a twentieth. But a third of the work was for things that no switch needs in order to begin its outage.
 
-So a worker now sends a *draft* when it has written the changed segments, and goes on with the same job. **`kestrel` and tangled programs now take about their share. Chains from p4c take twice theirs.**
+So a worker now sends a *draft* when it has written the changed segments, and goes on with the same job. Placement begins a third sooner.
+**The share is still missed: on a busy machine `kestrel` takes 140 ms, and chains from p4c 0.6 to 0.9 s. The processor time of a whole edit has hardly fallen.**
 
 ## What each change gains by itself
 
@@ -28,6 +29,27 @@ The first round had measured only the idle leader, and concluded that moving the
 An outline is a hash of a segment's terms, tables and cuts, and is stored with the split. So a deployment's first edit, which meets no memo, reaches its draft as soon as any other.
 Outlines add 2 to 7 ms of processor time, since every segment is still written afterwards. They are trusted only for the draft. The first form missed a change in
 1 of 15 edits of chains, and the second in 1 of 245 tangled edits. Each miss would have been a wrong segment if outlines were trusted further.
+
+## Old against new
+
+`python -m benchmarks.compiler.edits` on new seeds, with 42b35f93 and 3cdf14ff side by side on two cores of a busy AMD EPYC, three times. The times are processor time, not scaled, and include reading.
+
+| ms: medians; slowest | old | new, to the draft | new, in all |
+|---|---|---|---|
+| `kestrel`, 29 edits of tables | 211, 230, 196; 333, 395, 354 | 141, 142, 138; 250, 268, 255 | 202, 226, 221 |
+| tangled, 15 | 499, 384, 427; 1,160, 875, 1,022 | 244, 269, 226; 628, 742, 732 | 350, 359, 358 |
+| chains, 10 | 1,149, 1,185, 1,228; 3,907, 3,572, 3,786 | 594, 839, 932; 2,035, 2,096, 2,325 | 870, 1,166, 1,299 |
+
+| bytes after the edits / from scratch | old | new |
+|---|---|---|
+| `kestrel` | 10/10 each time | 10/10 each time |
+| tangled | 38/31, 31/31, 31/31 | 31/30, 31/31, 38/30 |
+| chains | 77/78, 77/78, 77/79 | 77/78 each time |
+
+No background search ran. The search goes by the clock, so the tangled programs' bytes vary from run to run, and one of them ends 3 bytes above its own split in every run.
+First versions and edits of entries take what they took.
+
+In a whole `kestrel` cluster on 12 shared cores, at 26704dc7, 36 first edits of tables had medians of 39 ms for reading and 170 ms for the split. The slowest took 257 and 423 ms.
 
 ## Why it is safe
 
