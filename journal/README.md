@@ -43,6 +43,7 @@ One that is *superseded in part* says at its top by what.
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
+- [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
 - [What creeps over a day of edits](decisions/what-creeps.md)
@@ -170,6 +171,7 @@ One that is *superseded in part* says at its top by what.
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
+- [Full fabrics on a real cluster](runs/full-fabrics.md)
 
 ## Bugs
 

@@ -62,7 +62,9 @@ The second row gained nothing because a whole burst passed the test for crowding
 ¹ Before the last two changes. ² Never tuned on, and 50 edits. Medians include edits of entries. No version carried more than its witness, which is
 easy to beat, and each impossible edit was refused within 0.3 s. `tasuki place --time-limit 20` placed the outside programs in 18.3 s on two busy cores, with 7 bytes at worst.
 
-## What is still open
+## What was still open
+
+[The next decision](draining-a-full-fabric.md) took these up.
 
 - A drain is quick only if about as many switches are idle as it takes. A move may add no byte, and segments that nearly fill a switch seldom carve for free.
 - On the WAN the slowest edits were acknowledged at once, and then waited 11 to 19 s for their switches' turns to be reprogrammed.

@@ -1,0 +1,41 @@
+# Full fabrics on a real cluster
+
+## Against fullness
+
+At 502e187e and 42b35f93, before [the changes to drains](../decisions/draining-a-full-fabric.md). 32 cores of an AMD EPYC with nothing else running, etcd, and 2,000 checked packets a second.
+One run each, on a seed that was never tuned on. With 25 edits, the worst is no p99.
+
+```
+tasuki workload full-clos work --seed 31 --edits 25 --sram-percent 80
+python -m benchmarks.main_job work --edits 25 --gap 2 --refusals 1 --drain random
+```
+
+| workload | programs | all live | edits of tables: median, worst | generations for each edit | worst bytes | hops: first, last | drain of a fifteenth |
+|---|---|---|---|---|---|---|---|
+| `full-clos`, 50% | 44 | 8.0 s | 1.5 s, 1.8 s | 1.4 | 6 | 6.2, 7.7 | 2.9 s |
+| `full-clos`, 70% | 61 | 11.4 s | 1.8 s, 2.4 s | 8.4 | 5 | 8.4, 10.0 | 5.1 s |
+| `full-clos`, 80% | 68 | 13.4 s | 2.2 s, 4.3 s | 15.6 | 6 | 9.6, 11.1 | 31 s |
+| the same, with the outside checks' programs | 76 | 14.2 s | 1.9 s, 3.8 s | 15.7 | 3 | 10.7, 11.5 | 40 s |
+| `full-wan`, 80% | 18 | 7.5 s | 3.4 s, 8.8 s | 18.6 | 9 | 8.7, 13.6 | 31 s |
+| `full-mixed`, 80% | 27 | 11.8 s | 4.3 s, 10.6 s | 28.6 | 9 | 9.3, 14.0 | 40 s |
+
+No packet was lost or wrong, nothing feasible was refused, and no refusal took over 0.5 s.
+
+## Under every kind of fault at once
+
+The outside check of racing tenants, drains and nine lanes of faults, on `planted-clos` and `planted-wan` side by side on twelve shared cores, at 300 packets a second.
+A run has 7 to 10 leaders in three minutes, and two or three blackouts of the whole control plane, of up to 30 s.
+
+| run | faults | undecided drains | longest wait for an answer: in one leader's term; in all |
+|---|---|---|---|
+| Clos, seed 21 | 5 | 2 | 16 s; 72 s |
+| WAN, seed 21 | 6 | 2 | 43 s; 166 s |
+| Clos, seed 22, with a drain's patience stored | 3 | 2 | 22 s; 133 s |
+| WAN, seed 22, the same | 6 | 1 | 38 s; 148 s |
+
+- The undecided drains had a leader for 28 to 42 s of their minute, in three or four terms. A step that claims switches for maintenance takes up to 6 s there.
+- The other faults are packets that were lost although they had a path. In the cases that were traced, several switches failed during a blackout, the packets were buffered
+  at their rack, and that rack was killed before a leader returned. The status says that an unknown number is missing from the counts. The rest were not traced.
+- On the WAN's thin links a placement takes 2 to 5 s, and each new leader begins it again.
+
+On three cores the WAN had 22 faults.
