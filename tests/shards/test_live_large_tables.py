@@ -1,5 +1,6 @@
 """A table with so many rows that they go in chunks and runs, on a real cluster that has to shard it."""
 
+import asyncio
 import json
 
 import pytest
@@ -7,6 +8,8 @@ from finsy.proto import p4r
 
 from tasuki.api import MaintenanceRequest, RefusedError
 from tasuki.client.changes import changes_from_live
+from tasuki.control import recovery
+from tasuki.store import Backup, open_store, read_store
 from tests.support.programs.large_tables import large_program, rows
 from tests.support.programs.oversized import row, shown_in
 from tests.support.waiting import PATIENCE_S
@@ -84,3 +87,29 @@ def test_a_long_batch_names_the_row_that_fails_and_a_short_time_out_does_not_wai
     assert controller.write(inserting(9000, 10**8)) == ["OK"]
     (idle,) = controller.receive().idle_timeout_notification.table_entry
     assert idle.match[0].exact.value == (9000).to_bytes(2)
+
+
+def test_each_version_keeps_the_rows_that_its_documents_name_and_an_edit_of_code_stores_none(tenant):
+    client, given = tenant.rig.client, rows(range(COUNT))
+    for size, entries in ((SIZE, given), (SIZE + 1, given), (SIZE, given[1:])):
+        tenant.deploy(large_program(size), table_entries=entries)
+    controller = tenant.primary()
+    config = controller.get_pipeline()
+    keeping = p4r.SetForwardingPipelineConfigRequest.RECONCILE_AND_COMMIT  # Its version inherits the file.
+    controller.set_pipeline(keeping, p4info=config.p4info, p4_device_config=config.p4_device_config)
+    for number in (1, 4):
+        client.restore("app", number)
+
+    async def copy() -> Backup:
+        async with open_store(tenant.rig.cluster.store_url()) as store:
+            return await read_store(store)
+
+    stored = asyncio.run(copy())
+    state = recovery.state_of(stored)
+    versions = sorted(state.versions.of(state.named("app").id).values(), key=lambda each: each.number)
+    first, _, shorter = (each.row_texts for each in versions[:3])
+    assert [each.row_texts for each in versions] == [first, first, shorter, shorter, first, shorter]
+    assert len({*first, *shorter} & stored.sound_blobs()) == 2 and not recovery.losses(stored)
+    assert client.document("app", 6, file=True) == tenant.document(
+        large_program(SIZE), table_entries=given[1:]
+    )
