@@ -111,6 +111,7 @@ One that is *superseded in part* says at its top by what.
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
+- [Rows stay in the leader, and give way to edits](decisions/rows-stay-in-the-leader.md)
 - [What a switch process weighs](decisions/memory-of-a-switch.md)
 - [Starting 1,600 processes](decisions/starting-1600-processes.md)
 - [A source port for each flow](decisions/a-source-port-for-each-flow.md)

@@ -48,7 +48,7 @@ One run each, with the whole cluster and the clients on three cores of a busy 2.
 
 An earlier run, on a quieter machine, had 121 and 131 thousand rows a second.
 
-## What is left
+## What was left then
 
 - Time grows no faster than the rows, but an edit's still grows with them. Its document, catalog and banks are copied to workers and
   stored whole, and a switch loads a changed bank whole. At ten million rows each compilation took 20 to 30 s, which is every chunk
@@ -57,3 +57,56 @@ An earlier run, on a quieter machine, had 121 and 131 thousand rows a second.
 - A new host of written rows replays the log after its outage, at 1.6 µs a row.
 - One write did not change. It was not profiled.
 - `simple_switch_grpc` was not at hand, and so was not measured.
+
+## After rows gave way to edits
+
+f2a9dd61 and 89865d19 in turn, three runs each, with a million rows. The three clusters of `large_tables --only file`, `--only written` and `learning` ran side by
+side, each on ten or twelve cores of an idle EPYC. Other work lies between the two commits too. [The decision](../decisions/rows-stay-in-the-leader.md) has each change alone.
+
+| seconds, or as stated | before | after | target |
+|---|---|---|---|
+| file: first version | 10.5, 7.9, 7.3 | 7.2, 6.9, 7.0 | |
+| file: edit of another table, in the cluster | 2.18, 2.00, 1.88 | 1.72, 1.60, 1.67 | 2 |
+| file: edit of the large table, in the cluster | 3.62, 2.90, 2.88 | 1.79, 1.85, 1.80 | 2 |
+| the same, by command | 5.5, 4.3, 4.1 | 3.1, 3.3, 3.0 | |
+| file: one more row | 4.6, 3.5, 3.4 | 2.5, 2.7, 2.6 | |
+| file: first trace | 1.04, 0.80, 0.74 | **0.61, 0.75, 0.68** | 0.5 |
+| file: the next trace | 0.12, 0.09, 0.09 | 0.03, 0.02, 0.03 | 0.5 |
+| file: drain, by command | 3.6, 3.1, 3.2 | 2.7, 2.8, 2.8 | 3 |
+| written: edit of another table, in the cluster | 1.27, 1.22, 1.21 | 1.22, 1.21, 1.25 | 2 |
+| written: edit of the large table, in the cluster | 4.09, 3.43, 3.45 | **2.33, 2.38, 2.48** | 2 |
+| written: drain, by command | 4.8, 3.9, 3.9 | **3.1, 3.1, 3.3** | 3 |
+| HTTP, thousand rows a second | 165, 192, 221 | 213, **199**, 210 | 200 |
+| P4Runtime, thousand rows a second | 104, 158, 185 | **164, 176, 192** | 200 |
+| one write's p99, ms | 13.4, 11.6, 11.3 | **11.1, 12.0, 12.2** | 5 |
+| learnt of 200,000, at 20,000 a second | 26,368, 27,400, 27,588 | all, all, all | all |
+| a neighbour's median edit alone, ms | 104, 95, 88 | 104, 91, 96 | |
+| beside a load | 290, 257, 253 | **136, 130, 167** | as alone |
+| beside learning | 128, 112, 104 | **163, 159, 172** | as alone |
+| beside traces of written rows | 130, 112, 106 | **132, 125, 137** | as alone |
+
+The rates of batches did not change beyond their spread. One write is a commit of etcd and two round trips to switches, and its profile is flat.
+
+## A gateway and a load balancer on kestrel's fabric
+
+Both at once, on 1,200 switches with etcd and twelve cores of the Xeon. The gateway had a million routes and two million mappings from a file, and the load
+balancer ten million connections with time-outs, over P4Runtime. Each got 1,000 packets a second of 300 random flows, a tenth of them with no row, through three writes, two edits,
+a drain and a crash of a shard's host. Each packet was compared with the unsplit program at a revision that it could have met. One run of each commit.
+
+| | acd69001 | 1f3f2cc2 |
+|---|---|---|
+| packets; wrong; twice | 117,538; 0; 0 | 75,960; 0; 0 |
+| lost before the crash; at it | 0; 31 | 0; 20 |
+| undelivered packets that were not counted | 0 | 0 |
+| bytes added: gateway; load balancer | 6; 2 | 6; 2 |
+| the gateway's first version; its first write | 41 s; 15 s | 29 s; 4.8 s |
+| connections loaded a second | 75,000 | 85,000 |
+| the gateway's two edits, by command | 10.7 s, 8.1 s | 6.9 s, 3.9 s |
+| the load balancer's | 3.3 s, 1.3 s | 3.2 s, 1.5 s |
+| drains, by command | 3.3 s, 5.0 s | 3.1 s, 3.9 s |
+| traces | 0.8 s, 0.14 s | 0.34 s, 0.09 s |
+| the leader's memory | 6.9 GB | 7.8 GB |
+
+In the second run the last 160,000 connections were learnt from digests, offered at 20,000 a second. No digest was lost, and 155,022 had come 9.6 s after the start.
+After each run `simple_switch` was given the small tables and the rows that those flows meet, and gave every flow the same frame or drop.
+`simple_switch_grpc` was still not at hand.
