@@ -87,6 +87,11 @@ side, each on ten or twelve cores of an idle EPYC. Other work lies between the t
 
 The rates of batches did not change beyond their spread. One write is a commit of etcd and two round trips to switches, and its profile is flat.
 
+One later run of b0eb7a2d, on twelve cores of the Xeon, had 256,000 rows a second over HTTP and 192,000 over P4Runtime. A neighbour's median and worst edits were
+90 and 202 ms alone, 99 and 151 ms beside a listing, and 93 and 326 ms in the minute after it, when the log was due for compaction.
+
+With 400,000 rows, the leader was killed 1.5 to 6 s after the start of five edits that each branch the log. Every row was there afterwards.
+
 ## A gateway and a load balancer on kestrel's fabric
 
 Both at once, on 1,200 switches with etcd and twelve cores of the Xeon. The gateway had a million routes and two million mappings from a file, and the load
