@@ -208,6 +208,10 @@ class PacketLoop:
                         rule.tag, group, rule.exits.get(group), _Packet(frame, excess & EXCESS, 0, mark)
                     )
 
+    def enter_frames(self, header: bytes, records: bytes, /) -> None:
+        """Takes each record's frame as if it had come from a host, behind this VXLAN header."""
+        self.enter(b"".join(record(tag & EXCESS, header + frame) for tag, frame in split_records(records)))
+
     def fail_over(self, dead_links: Collection[int]) -> None:
         """Moves what waits for links that have died to the backups. A packet that has none stays."""
         for link in dead_links:

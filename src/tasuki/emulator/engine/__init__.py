@@ -27,6 +27,7 @@ from tasuki.emulator.engine.datagrams import (
     overflow_count,
     receive_datagrams,
     send_datagrams,
+    spread_datagrams,
 )
 from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.loop import NativeLoop
@@ -63,6 +64,7 @@ __all__ = [
     "overflow_count",
     "receive_datagrams",
     "send_datagrams",
+    "spread_datagrams",
     "sift_packets",
     "translate",
 ]

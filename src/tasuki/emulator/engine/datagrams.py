@@ -3,7 +3,8 @@
 import contextlib
 import socket
 import struct
-from collections.abc import Callable
+from array import array
+from collections.abc import Callable, Iterable
 
 from tasuki.addresses import host_and_port
 from tasuki.emulator.engine import _native
@@ -62,4 +63,9 @@ def receive_datagrams(sock: socket.socket, enough: int) -> tuple[bytes, int]:
 
 def send_datagrams(sock: socket.socket, header: bytes, records: bytes) -> int:
     """Sends each packet behind `header` on a connected socket, and gives how many could not be sent."""
-    return _native.send_datagrams(sock.fileno(), header, records)
+    return spread_datagrams([sock], header, records)
+
+
+def spread_datagrams(sockets: Iterable[socket.socket], header: bytes, records: bytes) -> int:
+    """The same, with each flow on the socket that its hash picks."""
+    return _native.send_datagrams(array("i", [each.fileno() for each in sockets]).tobytes(), header, records)

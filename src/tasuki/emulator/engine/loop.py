@@ -64,6 +64,9 @@ class NativeLoop:
     def enter(self, datagrams: Records, /) -> None:
         self._loop.enter(datagrams)
 
+    def enter_frames(self, header: bytes, records: bytes, /) -> None:
+        self._loop.enter_frames(header, records)
+
     def take(self) -> list[tuple[int, bytes, bytes]]:
         return self._loop.take()
 

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
-from tasuki.emulator.engine import connected_socket, send_datagrams
+from tasuki.emulator.engine import connected_socket, spread_datagrams
 from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
@@ -23,7 +23,6 @@ from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
-from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.node import SHED_EXCESS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
@@ -286,7 +285,4 @@ def _send(port: Port, records: bytes) -> int:
         sockets, header = _sockets_to(port.deliver_to), vxlan_header(port.vni)
     except (OSError, UnicodeError):
         return sum(1 for _ in split_records(records))
-    return sum(
-        send_datagrams(sockets[flow_hash(packet) % len(sockets)], header, record(0, packet))
-        for _, packet in split_records(records)
-    )
+    return spread_datagrams(sockets, header, records)

@@ -145,10 +145,13 @@ PyObject *receive_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
 }
 
 PyObject *send_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    int socket;
-    Frame header, records;
-    if (!PyArg_ParseTuple(arguments, "iy#y#", &socket, &header.bytes, &header.length, &records.bytes,
-                          &records.length))
+    int sockets[MOST_SOURCE_PORTS];
+    Frame packed, header, records;
+    if (!PyArg_ParseTuple(arguments, "y#y#y#", &packed.bytes, &packed.length, &header.bytes, &header.length,
+                          &records.bytes, &records.length))
         return NULL;
-    return PyLong_FromSize_t(write_datagrams(&socket, 1, header, records));
+    if (packed.length < sizeof(int) || packed.length > sizeof sockets)
+        return PyErr_Format(PyExc_ValueError, "datagrams are sent on 1 to %d sockets", MOST_SOURCE_PORTS);
+    memcpy(sockets, packed.bytes, packed.length);
+    return PyLong_FromSize_t(write_datagrams(sockets, packed.length / sizeof(int), header, records));
 }

@@ -30,6 +30,21 @@ static PyObject *enter(Loop *self, PyObject *source) {
     Py_RETURN_NONE;
 }
 
+static PyObject *enter_frames(Loop *self, PyObject *arguments) {
+    Frame header, rest, frame;
+    if (!loop_is_ours(self) ||
+        !PyArg_ParseTuple(arguments, "y#y#", &header.bytes, &header.length, &rest.bytes, &rest.length))
+        return NULL;
+    Buffer datagram = {0};
+    for (u16 tag; next_record(&rest, &tag, &frame); datagram.used = 0) {
+        append(&datagram, header.bytes, header.length);
+        append(&datagram, frame.bytes, frame.length);
+        loop_enter(self, contents(datagram), tag & EXCESS);
+    }
+    release(&datagram);
+    Py_RETURN_NONE;
+}
+
 static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
     if (!loop_is_ours(self))
         return NULL;
@@ -285,6 +300,7 @@ PyTypeObject LoopType = {
         {"keep_strays", (PyCFunction)keep_strays, METH_VARARGS, NULL},
         {"process", (PyCFunction)process, METH_VARARGS, NULL},
         {"enter", (PyCFunction)enter, METH_O, NULL},
+        {"enter_frames", (PyCFunction)enter_frames, METH_VARARGS, NULL},
         {"with_markers", (PyCFunction)with_markers, METH_VARARGS, NULL},
         {"forget_markers", (PyCFunction)loop_forget_markers, METH_VARARGS, NULL},
         {"begin_turn", (PyCFunction)begin_turn, METH_NOARGS, NULL},

@@ -83,7 +83,7 @@ class Ports:
         self._rules.open_to_its_backlog(entrance)
         for batch in self._buffer.take_one_turn(backlog):
             self._books.count_in(entrance, "entered", -batch.packets)
-            self._enter(entrance, [(tag & EXCESS, frame) for tag, frame in split_records(batch.records)])
+            self._enter(entrance, batch.records)
         self._sort_output()
         entrance.has_backlog = backlog in self._buffer
         self._rules.open(self._rules.entrances.get(entrance.entrance_key, entrance))
@@ -101,16 +101,16 @@ class Ports:
     def _of_port(self, entrance: Vertex) -> list[Vertex]:
         return self._awake[entrance.generation.routes.deployment, entrance.vni]
 
-    def _enter(self, entrance: Vertex, frames: list[tuple[int, bytes]]) -> None:
-        """Each frame comes with `EXCESS` or 0."""
+    def _enter(self, entrance: Vertex, records: bytes) -> None:
+        """Of each record's tag, only `EXCESS` counts."""
         if entrance.vni is None:
-            self._books.count_in(entrance, "entered", len(frames))
-            records = b"".join(record(entrance.tag | excess, frame) for excess, frame in frames)
-            marks = (entrance.lanes.next_mark(0) if entrance.lanes else NO_MARK for _ in frames)
-            Batch(records, b"".join(origin(0, entrance.tag, 0, mark) for mark in marks)).put_back(self._loop)
+            tagged = [record(entrance.tag | tag & EXCESS, frame) for tag, frame in split_records(records)]
+            self._books.count_in(entrance, "entered", len(tagged))
+            marks = (entrance.lanes.next_mark(0) if entrance.lanes else NO_MARK for _ in tagged)
+            origins = b"".join(origin(0, entrance.tag, 0, mark) for mark in marks)
+            Batch(b"".join(tagged), origins).put_back(self._loop)
         else:
-            header = vxlan_header(entrance.vni)
-            self._loop.enter(b"".join(record(excess, header + frame) for excess, frame in frames))
+            self._loop.enter_frames(vxlan_header(entrance.vni), records)
         self._books.uncounted = True
 
     # The CPU port
@@ -124,7 +124,7 @@ class Ports:
         vertex = self._rules.entrances.get(deployment)
         if vertex is None or not vertex.has_input:
             return False
-        self._enter(vertex, [(EXCESS, frame) for frame in frames])
+        self._enter(vertex, b"".join(record(EXCESS, frame) for frame in frames))
         self._sort_output()
         return True
 
