@@ -15,6 +15,14 @@ class Way(NamedTuple):
     tag: int
 
 
+class Subscriber(NamedTuple):
+    """The stream to a later generation's holder, which gets each export and sends no receipt."""
+
+    generation: int
+    goes_back: bool
+    way: Way
+
+
 class SteadyCopy(NamedTuple):
     register: str
     cells: Any
@@ -27,6 +35,7 @@ class SteadyHolder:
     """A holder that awaits no receipt. `records` and `origins` are the packets at its gate.
 
     What it sends along its `way` `goes_back` or not. `bytes_per_s` is the speed of its stream's slowest link.
+    It `is_shared` while another generation names its registers. Its exports then cost their receivers more.
     """
 
     number: int
@@ -38,6 +47,8 @@ class SteadyHolder:
     records: bytes
     origins: bytes
     bytes_per_s: float
+    is_shared: bool = False
+    subscribers: Sequence[Subscriber] = ()
 
 
 class AwaitedExport(NamedTuple):

@@ -23,6 +23,7 @@ from tasuki.forwarding.messages import Receipt, Writes
 from tasuki.forwarding.terms import Stamp
 from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
 from tests.emulator.datapath.test_datapath import IN, NEXT_TAG, OUT, TAG, Bench, frame
+from tests.emulator.datapath.test_histories import moved
 from tests.emulator.datapath.wired import ALWAYS_TICKING, UNTIMED, WiredScene
 from tests.support.graphs import COUNT, stateful
 
@@ -339,3 +340,14 @@ def test_packets_that_python_lets_out_do_not_pass_those_that_the_datapath_has_le
         scene.datapaths["b"].set_queue(scene.links["b"]["east"].number, True, 0)
         scene.run()
         assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4]
+
+
+def test_an_offloaded_owner_feeds_the_holders_of_routes_that_are_not_yet_committed():
+    with steady_scene() as scene:
+        scene.prepare(moved(2, "a", "c", "bd"))
+        for _ in range(2):
+            scene.heard.clear()
+            scene.traffic(10)
+            scene.run()
+        assert Receipt not in scene.heard
+        assert {sum(scene.nodes[name].cells(COUNT.id).nonzero().values()) for name in "abcd"} == {22}

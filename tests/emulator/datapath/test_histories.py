@@ -2,14 +2,14 @@
 
 import contextlib
 import os
-from itertools import combinations
+from itertools import combinations, product
 
 import pytest
 
-from tasuki.forwarding import Phase
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purpose, Run
 from tasuki.forwarding.terms import ReplicaSet
 from tests.emulator.datapath.wired import ALWAYS_TICKING, FLOWS, UNTIMED, WiredScene
-from tests.support.graphs import COUNT, stateful
+from tests.support.graphs import COUNT, Graph, stateful
 
 SEEDS = range(12 * int(os.environ.get("TASUKI_FUZZ", "1")))
 CONTROLLERS_CELL = FLOWS
@@ -18,22 +18,46 @@ with_each_pacing = pytest.mark.parametrize(
 )
 
 
+def moved(generation, owner, standby, earlier):
+    """Routes whose holders take the register over from the `earlier` two."""
+    graph = Graph(generation, registers=(COUNT,))
+    relay, arbiter = (name for name in "abcd" if name not in (owner, standby))
+    deliver = graph.add("east", Deliver(2))
+
+    def out_of(name):
+        return (deliver if name in "bd" else graph.add("b", Forward(), {0: (deliver,)}),)
+
+    def towards(run):
+        return run if run.node in "ac" else graph.add("a", Forward(), {0: (run,)})
+
+    spare = graph.add(standby, Run(0, 1, standby=True), {2: out_of(standby)})
+    run = graph.add(owner, Run(0, 1), {2: out_of(owner), TO_STANDBY: (spare,)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (towards(run), towards(spare))})
+    graph.stream([owner, relay, standby], Purpose.WRITES)
+    graph.stream([owner, arbiter, standby], Purpose.WITNESS, arbiter=arbiter)
+    for old, new in product(earlier, (owner, standby)):
+        if old != new:
+            graph.stream([old, new], Purpose.HAND_OVER)
+    graph.earlier_holders = (ReplicaSet(tuple(earlier), generation - 1),)
+    return graph.routes()
+
+
 class History(WiredScene):
     """`confirmed` has the values of a controller's cell that it was told are safe."""
 
     def __init__(self, seed, pacing):
         super().__init__(stateful(1, "b", between="a"), seed, laziness=seed % 3 * 0.45, pacing=pacing)
-        self.confirmed = []
+        self.confirmed, self.holders = [], "bd"
 
     def edit(self):
         number = self.committed[-1] + 1
-        owner, between = self.rng.choice("bd"), self.rng.choice(["", "a", "ac"])
-        routes = stateful(number, owner, between=between, after=[ReplicaSet(("b", "d"), number - 1)])
+        earlier, self.holders = self.holders, self.rng.sample("abcd", 2)
+        routes = moved(number, *self.holders, earlier)
         for name in self.rng.sample(sorted(routes), len(routes)):
             self.install(name, routes[name])
             self.traffic(2)
         self.run(self.rng)
-        self.traffic(3)
+        self.traffic(12)
         self.flip(routes)
         self.traffic(10)
         self.heal()
@@ -42,7 +66,7 @@ class History(WiredScene):
             self.remove(name, number - 1)
 
     def raise_a_cell(self):
-        for name in "bd":
+        for name in self.holders:
             if (node := self.nodes[name]).owns(COUNT.id, self.committed[-1]):
                 cells = node.cells(COUNT.id)
                 cells.apply(cells.records_for([CONTROLLERS_CELL], value := cells[CONTROLLERS_CELL] + 1))
@@ -93,8 +117,9 @@ def test_with_no_fault_every_count_is_delivered_in_order_and_both_holders_have_i
         assert all(each.count == n for flow in history.flows() for n, each in enumerate(flow, 1))
         assert all(flow == sorted(flow) for flow in history.flows())
         assert history.confirmed == list(range(1, len(history.confirmed) + 1))
-        assert history.cells_on("b") == history.cells_on("d")
-        assert sum(history.cells_on("b").values()) == history.sent + len(history.confirmed)
+        owners, standbys = map(history.cells_on, history.holders)
+        assert owners == standbys
+        assert sum(owners.values()) == history.sent + len(history.confirmed)
 
 
 @with_each_pacing

@@ -34,14 +34,16 @@ from tasuki.emulator.engine import NativeLoop
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.packets import Loop
 
-NewDatapath = Callable[[int, float], tuple[Datapath, Loop, FastPath | None]]
-"""Is given the metadata budget in bytes and the fence time. The datapath that it returns is running."""
+NewDatapath = Callable[[int, float, Callable[[], float]], tuple[Datapath, Loop, FastPath | None]]
+"""Is given the metadata budget in bytes, the fence time and a fast path's `python_rest_s`."""
 
 
-def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop, FastPath]:
+def native_datapath(
+    budget_bytes: int, fence_s: float, python_rest_s: Callable[[], float] = float
+) -> tuple[Datapath, Loop, FastPath]:
     loop = NativeLoop(budget_bytes)
     datapath = loop.start_datapath(fence_s)
-    return datapath, loop, NativeFastPath(datapath, Pacing())
+    return datapath, loop, NativeFastPath(datapath, Pacing(), python_rest_s)
 
 
 __all__ = [

@@ -1,5 +1,6 @@
 """The native datapath as a machine's `FastPath`, and how often it exports a holder's writes."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -30,8 +31,12 @@ class Pacing(NamedTuple):
 
 
 class NativeFastPath:
-    def __init__(self, datapath: NativeDatapath, pacing: Pacing) -> None:
-        self._datapath, self._pacing = datapath, pacing
+    """`python_rest_s` gives the time between exports that will wake Python at their receivers."""
+
+    def __init__(
+        self, datapath: NativeDatapath, pacing: Pacing, python_rest_s: Callable[[], float] = float
+    ) -> None:
+        self._datapath, self._pacing, self._python_rest_s = datapath, pacing, python_rest_s
         self.add_relay, self.remove_relays = datapath.add_relay, datapath.remove_relays
 
     def offload(self, holder: SteadyHolder, /) -> None:
@@ -40,6 +45,7 @@ class NativeFastPath:
             for each in holder.copies
         ]
         search_s = sum(each.cells.size for each in holder.copies) * _REST_S_PER_CELL
+        rest_s = max(self._pacing.least_rest_s, search_s, self._python_rest_s() if holder.is_shared else 0)
         self._datapath.offload_holder(
             holder.number,
             holder.way,
@@ -47,10 +53,11 @@ class NativeFastPath:
             holder.is_running,
             holder.stamp,
             copies,
+            list(holder.subscribers),
             holder.records,
             holder.origins,
             holder.bytes_per_s,
-            self._pacing._replace(least_rest_s=max(self._pacing.least_rest_s, search_s)),
+            self._pacing._replace(least_rest_s=rest_s),
         )
 
     def reclaim(self, number: int, /) -> Reclaimed:

@@ -64,7 +64,7 @@ __all__ = [
     "overflow_count",
     "receive_datagrams",
     "send_datagrams",
-    "spread_datagrams",
     "sift_packets",
+    "spread_datagrams",
     "translate",
 ]

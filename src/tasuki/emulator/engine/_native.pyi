@@ -163,6 +163,7 @@ class Datapath:
         is_running: bool,
         stamp: tuple[int, int, int],
         copies: list[tuple[bytes, tuple[mmap, memoryview, memoryview, int, int], int, int]],
+        subscribers: list[tuple[int, bool, tuple[int, int]]],
         records: bytes,
         origins: bytes,
         bytes_per_s: float,

@@ -94,7 +94,10 @@ class Node:
         self._cabling, self._directory = fabric.cabling(name), directory
         self._on_change, self._on_traffic, self._on_passing = on_change, on_traffic, on_passing
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
-        self._datapath, packet_loop, fast_path = new_datapath(fabric.metadata_budget_bytes, fence_s)
+        self._load = load = MachineLoad(time.monotonic())
+        self._datapath, packet_loop, fast_path = new_datapath(
+            fabric.metadata_budget_bytes, fence_s, lambda: load.export_interval_s(time.monotonic())
+        )
         self._machine = NodeMachine(
             name,
             fabric,
@@ -106,7 +109,6 @@ class Node:
             digests=digests,
             fast_path=fast_path,
         )
-        self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
         self.cpu_ports = CpuPorts(self._count_unfetched, on_traffic)

@@ -9,6 +9,6 @@ from tasuki.forwarding.loop import PacketLoop
 from tests.emulator.datapath.twin.thread import PythonDatapath
 
 
-def python_datapath(budget_bytes, fence_s):
+def python_datapath(budget_bytes, fence_s, _python_rest_s=None):
     loop = PacketLoop(budget_bytes, time.thread_time, time.monotonic)
     return PythonDatapath(loop, fence_s), loop, None

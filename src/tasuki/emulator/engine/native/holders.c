@@ -176,7 +176,10 @@ static Lot *add_lot(Datapath *self, Holder *holder) {
 }
 
 static void export(Datapath *self, Holder *holder) {
-    if (!may_send_on_stream(self, find_link(self, holder->link), false))
+    bool may_send = may_send_on_stream(self, find_link(self, holder->link), false);
+    FOR_EACH(Subscriber, each, holder->subscribers)
+        may_send &= may_send_on_stream(self, find_link(self, each->link), false);
+    if (!may_send)
         return stall(self, holder);
     Lot *lot = add_lot(self, holder);
     pack_array(&lot->updates, holder->copies.used / sizeof(Copy));
@@ -185,6 +188,10 @@ static void export(Datapath *self, Holder *holder) {
     holder->serial++;
     holder->has_run = false;
     send_to_partner(self, holder, lot->updates);
+    FOR_EACH(Subscriber, each, holder->subscribers) {
+        StreamHead head = {each->tag, each->generation, each->goes_back, .is_receipt = false};
+        send_on_stream(self, find_link(self, each->link), head, contents(lot->updates));
+    }
 
     Pacing pacing = holder->pacing;
     double overhead_s = (lot->updates.used - lot->cell_bytes) / (pacing.overhead_share * holder->bytes_per_s);

@@ -32,6 +32,7 @@ static void free_holder(Holder *holder) {
     }
     release_lots(holder, 0);
     release(&holder->copies);
+    release(&holder->subscribers);
     release(&holder->lots);
 }
 
@@ -49,21 +50,35 @@ static bool add_copy(Holder *holder, PyObject *fields) {
     return true;
 }
 
+static bool add_subscriber(Holder *holder, PyObject *fields) {
+    Subscriber added;
+    if (!PyArg_Parse(fields, "(Kp(HH))", &added.generation, &added.goes_back, &added.link, &added.tag))
+        return false;
+    append(&holder->subscribers, &added, sizeof added);
+    return true;
+}
+
+static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObject *)) {
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(list); i++)
+        if (!add(holder, PyList_GET_ITEM(list, i)))
+            return false;
+    return true;
+}
+
 PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Holder holder = {0};
     Pacing *pacing = &holder.pacing;
-    PyObject *copies;
+    PyObject *copies, *subscribers;
     Frame records, origins;
-    PARSE("L(HH)pp(KKK)O!y#y#d(dddddI)", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
+    PARSE("L(HH)pp(KKK)O!O!y#y#d(dddddI)", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
           &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
-          &records.bytes, &records.length, &origins.bytes, &origins.length, &holder.bytes_per_s, &pacing->tick_s,
-          &pacing->least_rest_s, &pacing->longest_rest_s, &pacing->overhead_share, &pacing->longest_backlog_s,
-          &pacing->most_ticks);
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(copies); i++)
-        if (!add_copy(&holder, PyList_GET_ITEM(copies, i))) {
-            free_holder(&holder);
-            return NULL;
-        }
+          &PyList_Type, &subscribers, &records.bytes, &records.length, &origins.bytes, &origins.length,
+          &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
+          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks);
+    if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber)) {
+        free_holder(&holder);
+        return NULL;
+    }
     /* Python may not have counted the last runs yet, and one export too many does no harm. */
     holder.has_run = holder.is_running;
     holder.tick_at = holder.is_running ? self->now + pacing->tick_s : 0;

@@ -23,6 +23,12 @@ typedef struct {
     int goes_back;
 } Relay;
 
+typedef struct {
+    u64 generation;
+    int goes_back;
+    u16 link, tag;
+} Subscriber;
+
 /* One register of a holder. `time_position` is the bit at which a meter's cell has its time, or else -1. */
 typedef struct {
     Py_buffer name, changed;
@@ -49,7 +55,7 @@ typedef struct {
     u16 link, tag;
     int goes_back, is_running; /* `goes_back` is true of what this holder sends. */
     u64 generation, round, serial;
-    Buffer copies, lots, scratch;
+    Buffer copies, subscribers, lots, scratch;
     size_t lot_count;
     Pacing pacing;
     double bytes_per_s, rests_until, tick_at; /* `tick_at` is 0 while there is nothing to time. */

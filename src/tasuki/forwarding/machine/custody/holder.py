@@ -20,7 +20,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import cast
 
 from tasuki.forwarding.entries import Run
-from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
+from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder, Subscriber
 from tasuki.forwarding.machine.custody.copies import Copy
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
@@ -432,7 +432,7 @@ class Holder:
         last = self._written if is_running else self._receipted
         return (
             self.role in (Role.RUNNING, Role.FOLLOWING)
-            and self.is_the_only_user
+            and (is_running or self.is_the_only_user)
             and not (generation.superseded or generation.loading)
             and not (self._unreceipted or (self.gate and self.gate.lots))
             and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
@@ -445,6 +445,9 @@ class Holder:
         """Give up the packets at its gate and describe itself, or return None if it is not steady."""
         if (end := self.end_in_use) is None or not self._is_steady:
             return None
+        fed, *of_others = (self._transfers.subscribed_to(c.id, self.generation.number) for c in self.copies)
+        if any(each != fed for each in of_others) or any(each.is_loading for each in fed):
+            return None  # A fast path sends the same updates to all, and at once.
         self.is_offloaded = True
         records, origins = self._gates.take_unstamped(self.gate) if self.gate else (b"", b"")
         return SteadyHolder(
@@ -457,6 +460,11 @@ class Holder:
             records=records,
             origins=origins,
             bytes_per_s=min(self.bytes_per_s, end.bytes_per_s),
+            is_shared=not self.is_the_only_user,
+            subscribers=[
+                Subscriber(each.generation.number, each.goes_back, each.way(goes_back=each.goes_back))
+                for each in fed
+            ],
         )
 
     def take_from_fast_path(self, reclaimed: Reclaimed) -> None:

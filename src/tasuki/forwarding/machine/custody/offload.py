@@ -67,7 +67,7 @@ class Offload:
 
     def offload_relay(self, relay: Relay, *, goes_back: bool) -> None:
         generation = relay.generation
-        if not self._fast_path or generation.loading:
+        if not self._fast_path or relay.is_loading:
             return
         if (relay, goes_back) not in (offloaded := self._relays[generation.number]):
             offloaded.add((relay, goes_back))

@@ -36,6 +36,11 @@ class Station:
     def addresses(self) -> list[Address]:
         return [(neighbour, tag, not goes_back) for goes_back, (neighbour, tag) in self._ways.items()]
 
+    @property
+    def is_loading(self) -> bool:
+        """Whether messages for one of its neighbours wait until that is back from its outage."""
+        return any(neighbour in self.generation.loading for neighbour, _ in self._ways.values())
+
     def way(self, *, goes_back: bool) -> Way:
         neighbour, tag = self._ways[goes_back]
         return Way(self._traffic.links.numbers[neighbour], tag)

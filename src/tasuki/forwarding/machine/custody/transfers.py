@@ -149,12 +149,16 @@ class Transfers:
             if not self._ends[register]:
                 del self._ends[register]
 
+    def subscribed_to(self, register: str, generation: int) -> list[End]:
+        """Return the ends by which later generations' holders follow a register."""
+        ends = self._ends.get(register, ())
+        return [end for end in ends if end.is_subscribed and end.generation.number > generation]
+
     def feed_later_holders(self, updates: Iterable[Update], generation: int) -> None:
         by_end: defaultdict[End, list[Update]] = defaultdict(list)
         for update in updates:
-            for end in self._ends.get(update.register, ()):
-                if end.is_subscribed and end.generation.number > generation:
-                    by_end[end].append(update)
+            for end in self.subscribed_to(update.register, generation):
+                by_end[end].append(update)
         for end, of_end in by_end.items():
             end.write(of_end)
 
