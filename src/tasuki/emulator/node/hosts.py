@@ -30,6 +30,8 @@ from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
+# Every endpoint hears that cores are short. One with no excess to limit must not spend more of them on that.
+_UNINVOLVED_REST_S = 0.4
 
 SOURCE_PORTS = 8
 """Of the datagrams to one host. A flow keeps to one, so that ECMP and a card's queues can share flows out.
@@ -224,7 +226,7 @@ class Hosts:
         self._look_while_guarded()
 
     def _step(self) -> None:
-        """Moves the ports' limits. A notice starts the steps, and they go on while any port has a limit."""
+        """Moves the ports' limits. Steps go on while notices come, or any port has a limit."""
         notices, grown = take_notices(self._directory, self._notices)
         if grown:
             self._answer_grown(grown)
@@ -241,7 +243,9 @@ class Hosts:
                 policer.step(stood_s, max(excess_s, starved_s), is_full=full_s > 0, flood_bytes_per_s=flood)
                 self._set_policer(vni)
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
-        self._next_step = self._loop.call_later(STEP_S, self._step) if is_limiting else None
+        is_uninvolved = not is_limiting and list(notices) == [(EVERY_DEPLOYMENT, Severity.EXCESS)]
+        rest_s = _UNINVOLVED_REST_S if is_uninvolved else STEP_S
+        self._next_step = self._loop.call_later(rest_s, self._step) if is_limiting or notices else None
         self._await_notices()
 
     def _answer_grown(self, packets: list[GrownPacket]) -> None:
