@@ -17,6 +17,7 @@ from tasuki.emulator.datapath import DROPPED, GATED, NewDatapath, Upcall, native
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.engine.digests import DigestRing
+from tasuki.emulator.node.busyness import Busyness
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.grown import GrownTracer
@@ -109,7 +110,7 @@ class Node:
             digests=digests,
             fast_path=fast_path,
         )
-        self._overload = Overload(name)
+        self._overload, self._busyness = Overload(name), Busyness(time.monotonic())
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
         self.cpu_ports = CpuPorts(self._count_unfetched, on_traffic)
         self._hosts: Hosts | None = None
@@ -512,6 +513,7 @@ class Node:
                 self._carry_out()
 
     def _report_overload(self, intake: bytes, stood_s: float) -> None:
+        self._busyness.note_backlog(time.monotonic())
         if intake and self._hosts:
             deployment = self._hosts.deployment_at(int.from_bytes(intake, sys.byteorder))
             self._overload.report_intake(self._directory, deployment, stood_s)
@@ -532,7 +534,9 @@ class Node:
         if self._hosts:
             self._hosts.follow_deliveries()
         self._announce_traffic()
+        self._busyness.review(time.monotonic())
         if self._machine.needs_turn and not self._next_turn:
+            self._busyness.note_backlog(time.monotonic())
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:
             self._tick_later()
