@@ -480,7 +480,8 @@ class Node:
     def _awaited_activity(self) -> int:
         """Packets wake Python only if no timer is running that will look at them anyway."""
         awaited = 0 if self._has_announced_drops else DROPPED
-        if self._machine.reports_passing_packets and not self.has_announced_traffic:
+        follows_traffic = self._machine.reports_passing_packets or self._machine.holds_registers
+        if follows_traffic and not self.has_announced_traffic:
             awaited |= Upcall.MOVED
         if self._machine.holds_registers and not self._next_tick:
             awaited |= Upcall.SEGMENT_RAN
@@ -533,6 +534,8 @@ class Node:
                 break
         if self._hosts:
             self._hosts.follow_deliveries()
+        elif self._may_batch and self._machine.holds_registers:
+            self._datapath.set_export_interval(self._load.gate_interval_s(time.monotonic()))
         self._announce_traffic()
         self._busyness.review(time.monotonic())
         if self._machine.needs_turn and not self._next_turn:
