@@ -6,24 +6,18 @@ The numbers are steps of niceness. Others were tried: see journal/decisions/a-st
 
 Niceness only shares a core out, and a process that wakes still waits for its turn. So nodes also stay off
 a few cores altogether. That takes no privilege, and leaves the control plane a core to wake on.
-
-A full machine gives each node an equal share, though a few need a hundred times as much as most. So where it
-may, a busy node goes ahead of the others: see journal/decisions/flips-at-line-rate.md.
 """
 
 import contextlib
 import os
-from pathlib import Path
 
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
-_BUSY_NODES_AHEAD_BY, _HOSTS_AHEAD_BY = 8, 10
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 # One core in so many is kept from the nodes, up to a number that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
 
 _kept_cores: set[int] = set()
-_node_niceness: int | None = None
 
 
 def go_before_nodes() -> int:
@@ -35,21 +29,10 @@ def go_before_nodes() -> int:
 
 
 def become_node(behind_by: int) -> None:
-    global _node_niceness
-    _node_niceness = os.nice(behind_by)
+    os.nice(behind_by)
     cores = os.sched_getaffinity(0)
     _kept_cores.update(cores - cores_for_nodes(cores))
     os.sched_setaffinity(0, cores - _kept_cores)
-
-
-def set_node_busy(*, is_busy: bool) -> None:
-    """Moves all of a node's threads, since they share a lock."""
-    if _node_niceness is not None:
-        with contextlib.suppress(PermissionError, ProcessLookupError):
-            for thread in Path("/proc/self/task").iterdir():
-                os.setpriority(
-                    os.PRIO_PROCESS, int(thread.name), _node_niceness - _BUSY_NODES_AHEAD_BY * is_busy
-                )
 
 
 def become_host() -> None:
@@ -58,7 +41,7 @@ def become_host() -> None:
     It goes a little ahead of them, since the fabric cannot count what a host has no time to read.
     """
     with contextlib.suppress(PermissionError):
-        os.nice(-_HOSTS_AHEAD_BY)
+        os.nice(-_NODES_BEHIND_BY)
     os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
 
 
@@ -75,7 +58,6 @@ def become_solver() -> None:
 
 def become_loader() -> None:
     """Behind its switch, as solvers are. A drain starts dozens, which would starve busy switches."""
-    set_node_busy(is_busy=False)
     os.nice(_NODES_BEHIND_BY)
 
 

@@ -78,9 +78,6 @@ class Datapath(Protocol):
     def is_behind(self) -> bool:
         """Whether some link had more waiting than the last round read."""
 
-    def set_export_interval(self, interval_s: float, /) -> None:
-        """Has each offloaded owner rest so long between exports, while a batch gathers at its gate."""
-
     # Links
 
     def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:

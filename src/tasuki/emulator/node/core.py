@@ -17,7 +17,6 @@ from tasuki.emulator.datapath import DROPPED, GATED, NewDatapath, Upcall, native
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.engine.buckets import BucketCells
 from tasuki.emulator.engine.digests import DigestRing
-from tasuki.emulator.node.busyness import Busyness
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.grown import GrownTracer
@@ -110,7 +109,7 @@ class Node:
             digests=digests,
             fast_path=fast_path,
         )
-        self._overload, self._busyness = Overload(name), Busyness(time.monotonic())
+        self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
         self.cpu_ports = CpuPorts(self._count_unfetched, on_traffic)
         self._hosts: Hosts | None = None
@@ -480,8 +479,7 @@ class Node:
     def _awaited_activity(self) -> int:
         """Packets wake Python only if no timer is running that will look at them anyway."""
         awaited = 0 if self._has_announced_drops else DROPPED
-        follows_traffic = self._machine.reports_passing_packets or self._machine.holds_registers
-        if follows_traffic and not self.has_announced_traffic:
+        if self._machine.reports_passing_packets and not self.has_announced_traffic:
             awaited |= Upcall.MOVED
         if self._machine.holds_registers and not self._next_tick:
             awaited |= Upcall.SEGMENT_RAN
@@ -514,7 +512,6 @@ class Node:
                 self._carry_out()
 
     def _report_overload(self, intake: bytes, stood_s: float) -> None:
-        self._busyness.note_backlog(time.monotonic())
         if intake and self._hosts:
             deployment = self._hosts.deployment_at(int.from_bytes(intake, sys.byteorder))
             self._overload.report_intake(self._directory, deployment, stood_s)
@@ -534,12 +531,8 @@ class Node:
                 break
         if self._hosts:
             self._hosts.follow_deliveries()
-        elif self._may_batch and self._machine.holds_registers:
-            self._datapath.set_export_interval(self._load.gate_interval_s(time.monotonic()))
         self._announce_traffic()
-        self._busyness.review(time.monotonic())
         if self._machine.needs_turn and not self._next_turn:
-            self._busyness.note_backlog(time.monotonic())
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:
             self._tick_later()

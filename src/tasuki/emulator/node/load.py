@@ -12,8 +12,7 @@ LONGEST_BATCH_S = 0.04
 # The load from which each interval is used. Each is a multiple of the next, so that the instants at which
 # two endpoints read fall together even if they judge the load differently.
 _BATCH_INTERVALS_S = ((0.75, 0.02), (0.55, 0.01), (0.4, 0.005), (0.25, 0.0025))
-_GATE_SHARE = 0.5
-# Likewise for an owner's exports, where each wakes Python on a holder.
+# Likewise for an owner's exports, each of which wakes Python on the whole route to its standby.
 _EXPORT_INTERVALS_S = ((0.55, 0.05), (0.3, 0.025), (0, 0.01))
 # A batch of this many pays for its wake-ups, so a longer interval would only add delay.
 _AMPLE_PACKETS, _AMPLE_FROM_S = 256, 0.02
@@ -77,10 +76,6 @@ class MachineLoad:
             if self._recent_peak >= least_load and not is_needless:
                 return interval_s
         return 0
-
-    def gate_interval_s(self, now: float) -> float:
-        """Returns how long an offloaded owner lets its ports' batches merge before it exports again."""
-        return self.batch_interval_s(0, now) * _GATE_SHARE
 
     def export_interval_s(self, now: float) -> float:
         self._measure(now)

@@ -115,9 +115,6 @@ class PythonDatapath:
     def is_behind(self) -> bool:
         return self._shared.loop.is_behind
 
-    def set_export_interval(self, interval_s: float, /) -> None:
-        """Nothing is offloaded here."""
-
     def _wake(self) -> None:
         """Reads the clock. Ends every session if this node has stood still, and a neighbour has fenced it.
 

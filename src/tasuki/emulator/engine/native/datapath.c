@@ -336,11 +336,6 @@ static PyObject *is_behind(Datapath *self, PyObject *arguments) {
     return PyBool_FromLong(self->loop->is_behind);
 }
 
-static PyObject *set_export_interval(Datapath *self, PyObject *arguments) {
-    PARSE("d", &self->export_interval_s);
-    Py_RETURN_NONE;
-}
-
 /* What Python sees: links */
 
 static PyObject *add_link(Datapath *self, PyObject *arguments) {
@@ -524,7 +519,6 @@ PyTypeObject DatapathType = {
         METHOD("take_upcalls", take_upcalls, METH_VARARGS),
         METHOD("poll", poll_once, METH_VARARGS),
         METHOD("is_behind", is_behind, METH_VARARGS),
-        METHOD("set_export_interval", set_export_interval, METH_VARARGS),
         METHOD("add_link", add_link, METH_VARARGS),
         METHOD("set_session", set_session, METH_VARARGS),
         METHOD("set_attention", set_attention, METH_VARARGS),

@@ -80,7 +80,6 @@ typedef struct {
     bool running, stopping, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
     double fence_s, now, busy_at, shrink_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
-    double export_interval_s;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */

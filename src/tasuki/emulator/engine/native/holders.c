@@ -195,8 +195,7 @@ static void export(Datapath *self, Holder *holder) {
 
     Pacing pacing = holder->pacing;
     double overhead_s = (lot->updates.used - lot->cell_bytes) / (pacing.overhead_share * holder->bytes_per_s);
-    double rest_s = fmax(pacing.least_rest_s, fmin(overhead_s, pacing.longest_rest_s));
-    holder->rests_until = self->now + fmax(rest_s, self->export_interval_s);
+    holder->rests_until = self->now + fmax(pacing.least_rest_s, fmin(overhead_s, pacing.longest_rest_s));
     size_t backlog_bytes = 0;
     for (Lot *each = (Lot *)holder->lots.bytes; each <= lot; each++)
         backlog_bytes += each->cell_bytes;
