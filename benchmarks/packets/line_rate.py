@@ -39,6 +39,7 @@ class Meter:
     def __init__(self, cluster: RunningCluster, traffic: Traffic) -> None:
         self._roles = {process.pid: str(process.role) for process in cluster.processes().values()}
         self._roles |= dict.fromkeys(traffic.pids, "generator")
+        self._ticks: dict[tuple[int, str], int] = {}
         self._earlier = self._read()
 
     def cores(self) -> dict[str, float]:
@@ -53,9 +54,11 @@ class Meter:
         ticks: Counter[str] = Counter()
         for pid, role in self._roles.items():
             with contextlib.suppress(OSError):  # It has been killed.
-                ticks[role] += cpu_ticks(pid)
+                self._ticks[pid, role] = cpu_ticks(pid)
                 if role in ("switch", "endpoint"):
-                    ticks["(nodes' Python)"] += cpu_ticks(f"{pid}/task/{pid}")
+                    self._ticks[pid, "(nodes' Python)"] = cpu_ticks(f"{pid}/task/{pid}")
+        for (_, role), used in self._ticks.items():
+            ticks[role] += used
         user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
         ticks["(machine)"] = user + nice + system + irq + softirq
         return time.monotonic() * os.sysconf("SC_CLK_TCK"), ticks

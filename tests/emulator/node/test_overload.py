@@ -9,16 +9,18 @@ import time
 import pytest
 
 from tasuki.emulator.datapath import Rate
-from tasuki.emulator.engine import connected_socket, send_datagrams
+from tasuki.emulator.engine import Cells, NativeLoop, connected_socket, send_datagrams
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.overload import Overload, heaviest, send_notices
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer, policer_of
-from tasuki.forwarding import Phase
+from tasuki.forwarding import NodeMachine, Phase
 from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.machine.traffic.holds import MOST_HELD_BYTES
+from tasuki.forwarding.messages import Bind
 from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, Rule, record, split_records
 from tasuki.priorities import cores_for_nodes
-from tasuki.wire.overload import OverloadRelay, take_notices
-from tests.emulator.node.rig import Packet
+from tasuki.wire.overload import OverloadRelay, Severity, notice_socket, take_notices
+from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import VNI, square, stateless
 from tests.support.keyrings import keyring
 from tests.support.network import datagram
@@ -247,3 +249,22 @@ def test_a_slow_segment_spends_only_so_long_on_excess_while_others_wait():
 @pytest.mark.parametrize(("cores", "left"), [(1, 1), (4, 4), (8, 7), (32, 29), (256, 252)])
 def test_nodes_leave_a_few_cores_to_the_control_plane(cores, left):
     assert cores_for_nodes(set(range(cores))) == set(range(cores - left, cores))
+
+
+async def test_packets_are_shed_where_they_enter_before_a_slow_flip_overflows_a_hold():
+    machine = NodeMachine("east", square(), segments=None, new_cells=Cells, new_loop=NativeLoop)
+    for generation in (1, 2):
+        machine.install(stateless(generation)["east"])
+        for switch in "bd":
+            machine.receive(switch, Bind(generation))
+        machine.commit("tenant", (1, 2)[:generation])
+    directory, overload = directory_of(square(), one_machine=True), Overload("east")
+    batch = record(200, bytes(60_000)) * 100
+    with notice_socket(directory, "west") as ingress:
+        for second in range(1, MOST_HELD_BYTES * 4 // 5 // len(batch)):
+            machine.receive_packets("b", batch)
+            machine.advance()
+            overload.report_full_holds(directory, machine, second)
+            assert second * len(batch) > MOST_HELD_BYTES / 2 or not take_notices(directory, ingress).stood_s
+        await until(lambda: ("tenant", Severity.FULL) in take_notices(directory, ingress).stood_s)
+    assert not machine.counts()

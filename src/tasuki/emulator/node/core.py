@@ -532,6 +532,7 @@ class Node:
         if self._hosts:
             self._hosts.follow_deliveries()
         self._announce_traffic()
+        self._overload.report_full_holds(self._directory, self._machine, time.monotonic())
         if self._machine.needs_turn and not self._next_turn:
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:

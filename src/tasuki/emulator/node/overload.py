@@ -30,7 +30,7 @@ class Overload:
         self._node = node
         self._reported_at, self._cpu_s = time.monotonic(), time.process_time()
         self._deferred_since: dict[str, float] = {}
-        self._told_of_deferred_at = self._links_behind_at = 0.0
+        self._told_of_deferred_at = self._told_of_holds_at = self._links_behind_at = 0.0
         self._deferred_trends: dict[str, Trend] = {}
         self._link_trends: dict[str, Trend] = {}
         # By deployment, when its socket for hosts was last behind, and for how long.
@@ -91,6 +91,13 @@ class Overload:
                 severity = Severity.FULL if size_bytes > MOST_HELD_BYTES / 2 else Severity.STANDING
                 send_notices(directory, machine.routes_of(deployment), stood_s, severity)
                 self._told_of_deferred_at = now
+
+    def report_full_holds(self, directory: Directory, machine: NodeMachine, now: float) -> None:
+        """Has packets shed where they enter, before they overflow a hold. A slow flip can fill one."""
+        if now - self._told_of_holds_at >= _TELL_EVERY_S:
+            for deployment in machine.nearly_full_holds():
+                send_notices(directory, machine.routes_of(deployment), _STANDING_S, Severity.FULL)
+                self._told_of_holds_at = now
 
     def _report_starving(self, directory: Directory, stood_s: float) -> None:
         """Tells every deployment, if it is this node's machine that is full."""

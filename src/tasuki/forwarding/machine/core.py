@@ -12,16 +12,17 @@ from dataclasses import dataclass
 from typing import Any
 
 from tasuki.errors import InputError
-from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
+from tasuki.fabric import TAG_BYTES, Cabling, Fabric
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import Ingress, Register, Run
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.custody import Cells, Copies, Custody, NewCells
+from tasuki.forwarding.machine.custody import Copies, Custody, NewCells
 from tasuki.forwarding.machine.dead_ends import DeadEnds
 from tasuki.forwarding.machine.generation import Digests, Generation
+from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
@@ -37,7 +38,6 @@ from tasuki.forwarding.messages import (
     EdgeMessage,
     Invite,
     Message,
-    Order,
     Ping,
     Pong,
     Rebind,
@@ -46,11 +46,10 @@ from tasuki.forwarding.messages import (
     StreamMessage,
     Unbind,
 )
-from tasuki.forwarding.node import Binding, NodeRoutes, Progress, SenderRule
+from tasuki.forwarding.node import Binding, NodeRoutes, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.sampling import SegmentRun
-from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 
 _REMEMBERED_GENERATIONS = 32
 
@@ -77,7 +76,7 @@ class Invited:
 Notice = Delivery | TooBig | MayGrow | Rewritten | Grown | Outgrown | PacketsIn | HangUp | Changed | Invited
 
 
-class NodeMachine:
+class NodeMachine(Inspection):
     def __init__(
         self,
         name: str,
@@ -95,16 +94,14 @@ class NodeMachine:
 
         `spare_bytes` says how much excess a neighbour's link could take now.
         """
-        self._name = name
+        traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
+        copies = Copies(new_cells, new_buckets or new_cells, traffic.marks)
+        super().__init__(name, traffic, copies, Custody(traffic, copies, fast_path))
         self.reports_passing_packets = False
         """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
         self._segments, self._digests = segments, digests
-        self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
-        self._copies = Copies(new_cells, new_buckets or new_cells, self._traffic.marks)
-        self._custody = Custody(self._traffic, self._copies, fast_path)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
-        self._generations = self._traffic.generations
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._newest_held = 0
         self._committed: dict[str, Commit] = {}
@@ -462,20 +459,6 @@ class NodeMachine:
         self._traffic.books.count_unsent(neighbour, Batch(b"", origins), "over_demand")
 
     @property
-    def link_numbers(self) -> Mapping[str, int]:
-        """Each neighbour's link, which is also the number of its outlet."""
-        return self._traffic.links.numbers
-
-    @property
-    def deliveries(self) -> Mapping[int, Port]:
-        """The outlets whose packets are counted as delivered, and need only be sent to a port's host."""
-        return self._traffic.rules.deliveries
-
-    @property
-    def holds_registers(self) -> bool:
-        return bool(self._copies.by_id)
-
-    @property
     def settled(self) -> bool:
         has_news = self._closing.changed or self._traffic.for_hosts or self._notices
         return self._closing.settled and not (has_news or self._has_opened_ports)
@@ -504,69 +487,17 @@ class NodeMachine:
         )
 
     @property
-    def counts_moved(self) -> bool:
-        """Whether `counts` may have changed since it was last called."""
-        return self._traffic.books.uncounted
-
-    @property
-    def has_dropped(self) -> bool:
-        """Whether it has dropped a packet since `counts` was last called."""
-        return self._traffic.books.has_dropped
-
-    @property
     def awaited(self) -> frozenset[str]:
         """The neighbours to probe even while idle."""
         if self._awaited is None:
             self._awaited = self._probes.neighbours.union(*[g.awaited() for g in self._generations.values()])
         return self._awaited
 
-    def progress(self) -> dict[int, Progress]:
-        self._closing.account()
-        has_successor = self._traffic.ports.has_successor
-        return {
-            number: self._custody.progress(number, each.progress(has_successor))
-            for number, each in self._generations.items()
-        }
-
-    def holdings(self) -> dict[str, Holding]:
-        return self._custody.holdings()
-
     def probed(self) -> dict[str, bool]:
         return dict(self._probes.outcomes)
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return dict(self._once_admitted)
-
-    def counts(self) -> dict[str, dict[str, int]]:
-        self._closing.account()
-        self._traffic.books.uncounted = self._traffic.books.has_dropped = False
-        return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
-
-    def strays(self) -> dict[int, int]:
-        return self._traffic.ports.strays.uncounted()
-
-    def former_users(self) -> dict[int, str]:
-        return self._traffic.ports.former_users()
-
-    @property
-    def stray_arrivals(self) -> int:
-        return self._traffic.ports.strays.arrivals
-
-    def count_outside(self, deployment: str, reason: str, packets: int) -> None:
-        """For drops before a packet has entered a generation, or after it has left."""
-        self._traffic.books.counts[deployment][reason] += packets
-
-    def routes_by_vni(self) -> dict[int, NodeRoutes]:
-        """Returns the newest installed routes that have each of this endpoint's ports."""
-        return {
-            port.vni: generation.routes
-            for _, generation in sorted(self._generations.items())
-            for port in generation.routes.ports
-            if port.endpoint == self._name and not port.is_cpu
-        }
-
-    def routes_of(self, deployment: str) -> list[NodeRoutes]:
-        return [generation.routes for generation in self._generations_of(deployment)]
 
     def invited_senders(self) -> tuple[SenderRule, ...]:
         """Returns the rules that came with the newest invitation, unless a config has come since."""
@@ -575,75 +506,7 @@ class NodeMachine:
             self._generations[newest].routes.senders if self._invitations.is_ahead_of_config(newest) else ()
         )
 
-    def take_work(self) -> list[tuple[NodeRoutes, float]]:
-        """Returns each generation that has had packets here since the last call, and their time."""
-        self._closing.account()
-        work = []
-        for generation in self._generations.values():
-            if generation.recent_work_s:
-                work.append((generation.routes, generation.recent_work_s))
-                generation.recent_work_s = 0
-        return work
-
-    def deferred_bytes(self) -> dict[str, int]:
-        """Returns what is held for each deployment that has packets waiting for processor time."""
-        deployments = {vertex.generation.routes.deployment for vertex in self._traffic.holds.deferring}
-        return {deployment: self._traffic.holds.size_bytes[deployment] for deployment in deployments}
-
-    def open_segments(self) -> set[str]:
-        return {
-            generation.routes.bindings[action.segment].segment
-            for generation in self._generations.values()
-            if generation.runners
-            for vertex in generation.vertices
-            if isinstance(action := vertex.entry.action, Run) and not vertex.closed
-        }
-
-    def runner(self, number: int, segment: int) -> Runner | None:
-        """Returns what runs a segment of a generation here, if anything does."""
-        generation = self._generations.get(number)
-        return generation.runners.get(segment) if generation else None
-
-    # Registers
-
-    def cells(self, register_id: str) -> Cells | None:
-        copy = self._copies.by_id.get(register_id)
-        return copy.cells if copy else None
-
-    def stamp(self, register_id: str) -> Stamp:
-        self._custody.offload.reclaim_register(register_id)
-        copy = self._copies.by_id.get(register_id)
-        return copy.stamp if copy else UNUSED
-
-    def may_write(self, register_id: str) -> bool:
-        """Says whether packets of the committed generations could yet be run on a register's cells here."""
-        return self._custody.may_write(register_id)
-
-    def owns(self, register_id: str, generation: int) -> bool:
-        """Says whether a packet of this generation would use these cells here, now."""
-        return self._custody.serving(register_id, generation) is not None
-
-    def has_carried_out(self, register_id: str, order: Order) -> bool:
-        """Says whether a register that this node `owns` has had an order, here or at an earlier owner."""
-        return self._copies.by_id[register_id].has_carried_out(order)
-
-    def note_order(self, register_id: str, generation: int, order: Order) -> None:
-        """Passes on, as a packet's, what an order has just written to cells that this node `owns`."""
-        self._custody.publish(register_id, generation, {register_id: order})
-
-    def awaits_standby(self, register_id: str, generation: int) -> bool:
-        """Says whether this node's standby has yet to get a register's cells."""
-        holder = self._custody.serving(register_id, generation)
-        return holder is not None and holder.awaits_first_receipt
-
-    def when_safe(self, register_id: str, generation: int, on_outcome: Callable[[bool], None]) -> None:
-        """Says in time whether cells that this node `owns` will outlast it, as they are now."""
-        self._custody.publish(register_id, generation, on_outcome=on_outcome)
-
     # Generations
-
-    def _generations_of(self, deployment: str) -> list[Generation]:
-        return [g for g in self._generations.values() if g.routes.deployment == deployment]
 
     def _add(self, routes: NodeRoutes, *, is_by_invitation: bool = False) -> Generation:
         check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)

@@ -42,6 +42,11 @@ class Holds:
         else:
             self._books.count_out(vertex.tag, "hold_overflow", batch.packets)
 
+    def nearly_full(self) -> list[str]:
+        """Returns the deployments that have no room to hold a third more."""
+        sizes = self.size_bytes
+        return [name for name, size in sizes.items() if not has_room(size // 3, name, sizes, MOST_HELD_BYTES)]
+
     def release(self, vertex: Vertex) -> None:
         """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
         held, turn_bytes = vertex.held, 0

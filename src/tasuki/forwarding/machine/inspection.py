@@ -1,0 +1,161 @@
+"""What a node's machine shows of its counts, routes and registers. Nothing here changes a generation."""
+
+from collections.abc import Callable, Mapping
+
+from tasuki.fabric import Port
+from tasuki.forwarding.entries import Run
+from tasuki.forwarding.machine.custody import Cells, Copies, Custody
+from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import (
+    Order,
+)
+from tasuki.forwarding.node import NodeRoutes, Progress
+from tasuki.forwarding.packets import Runner
+from tasuki.forwarding.terms import UNUSED, Holding, Stamp
+
+
+class Inspection:
+    """The part of `NodeMachine` that reports and controllers use."""
+
+    def __init__(self, name: str, traffic: Traffic, copies: Copies, custody: Custody) -> None:
+        self._name, self._traffic, self._copies, self._custody = name, traffic, copies, custody
+        self._generations = traffic.generations
+
+    @property
+    def link_numbers(self) -> Mapping[str, int]:
+        """Each neighbour's link, which is also the number of its outlet."""
+        return self._traffic.links.numbers
+
+    @property
+    def deliveries(self) -> Mapping[int, Port]:
+        """The outlets whose packets are counted as delivered, and need only be sent to a port's host."""
+        return self._traffic.rules.deliveries
+
+    @property
+    def holds_registers(self) -> bool:
+        return bool(self._copies.by_id)
+
+    @property
+    def counts_moved(self) -> bool:
+        """Whether `counts` may have changed since it was last called."""
+        return self._traffic.books.uncounted
+
+    @property
+    def has_dropped(self) -> bool:
+        """Whether it has dropped a packet since `counts` was last called."""
+        return self._traffic.books.has_dropped
+
+    def progress(self) -> dict[int, Progress]:
+        self._custody.account()
+        has_successor = self._traffic.ports.has_successor
+        return {
+            number: self._custody.progress(number, each.progress(has_successor))
+            for number, each in self._generations.items()
+        }
+
+    def holdings(self) -> dict[str, Holding]:
+        return self._custody.holdings()
+
+    def counts(self) -> dict[str, dict[str, int]]:
+        self._custody.account()
+        self._traffic.books.uncounted = self._traffic.books.has_dropped = False
+        return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
+
+    def strays(self) -> dict[int, int]:
+        return self._traffic.ports.strays.uncounted()
+
+    def former_users(self) -> dict[int, str]:
+        return self._traffic.ports.former_users()
+
+    @property
+    def stray_arrivals(self) -> int:
+        return self._traffic.ports.strays.arrivals
+
+    def count_outside(self, deployment: str, reason: str, packets: int) -> None:
+        """For drops before a packet has entered a generation, or after it has left."""
+        self._traffic.books.counts[deployment][reason] += packets
+
+    def routes_by_vni(self) -> dict[int, NodeRoutes]:
+        """Returns the newest installed routes that have each of this endpoint's ports."""
+        return {
+            port.vni: generation.routes
+            for _, generation in sorted(self._generations.items())
+            for port in generation.routes.ports
+            if port.endpoint == self._name and not port.is_cpu
+        }
+
+    def routes_of(self, deployment: str) -> list[NodeRoutes]:
+        return [generation.routes for generation in self._generations_of(deployment)]
+
+    def _generations_of(self, deployment: str) -> list[Generation]:
+        return [g for g in self._generations.values() if g.routes.deployment == deployment]
+
+    def take_work(self) -> list[tuple[NodeRoutes, float]]:
+        """Returns each generation that has had packets here since the last call, and their time."""
+        self._custody.account()
+        work = []
+        for generation in self._generations.values():
+            if generation.recent_work_s:
+                work.append((generation.routes, generation.recent_work_s))
+                generation.recent_work_s = 0
+        return work
+
+    def deferred_bytes(self) -> dict[str, int]:
+        """Returns what is held for each deployment that has packets waiting for processor time."""
+        deployments = {vertex.generation.routes.deployment for vertex in self._traffic.holds.deferring}
+        return {deployment: self._traffic.holds.size_bytes[deployment] for deployment in deployments}
+
+    def nearly_full_holds(self) -> list[str]:
+        """Returns the deployments whose held packets will soon overflow, if more come."""
+        return self._traffic.holds.nearly_full()
+
+    def open_segments(self) -> set[str]:
+        return {
+            generation.routes.bindings[action.segment].segment
+            for generation in self._generations.values()
+            if generation.runners
+            for vertex in generation.vertices
+            if isinstance(action := vertex.entry.action, Run) and not vertex.closed
+        }
+
+    def runner(self, number: int, segment: int) -> Runner | None:
+        """Returns what runs a segment of a generation here, if anything does."""
+        generation = self._generations.get(number)
+        return generation.runners.get(segment) if generation else None
+
+    # Registers
+
+    def cells(self, register_id: str) -> Cells | None:
+        copy = self._copies.by_id.get(register_id)
+        return copy.cells if copy else None
+
+    def stamp(self, register_id: str) -> Stamp:
+        self._custody.offload.reclaim_register(register_id)
+        copy = self._copies.by_id.get(register_id)
+        return copy.stamp if copy else UNUSED
+
+    def may_write(self, register_id: str) -> bool:
+        """Says whether packets of the committed generations could yet be run on a register's cells here."""
+        return self._custody.may_write(register_id)
+
+    def owns(self, register_id: str, generation: int) -> bool:
+        """Says whether a packet of this generation would use these cells here, now."""
+        return self._custody.serving(register_id, generation) is not None
+
+    def has_carried_out(self, register_id: str, order: Order) -> bool:
+        """Says whether a register that this node `owns` has had an order, here or at an earlier owner."""
+        return self._copies.by_id[register_id].has_carried_out(order)
+
+    def note_order(self, register_id: str, generation: int, order: Order) -> None:
+        """Passes on, as a packet's, what an order has just written to cells that this node `owns`."""
+        self._custody.publish(register_id, generation, {register_id: order})
+
+    def awaits_standby(self, register_id: str, generation: int) -> bool:
+        """Says whether this node's standby has yet to get a register's cells."""
+        holder = self._custody.serving(register_id, generation)
+        return holder is not None and holder.awaits_first_receipt
+
+    def when_safe(self, register_id: str, generation: int, on_outcome: Callable[[bool], None]) -> None:
+        """Says in time whether cells that this node `owns` will outlast it, as they are now."""
+        self._custody.publish(register_id, generation, on_outcome=on_outcome)
