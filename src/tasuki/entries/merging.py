@@ -35,7 +35,7 @@ from tasuki.entries.documents import describe
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
-from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
+from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, size_bytes_of, unshared
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -164,7 +164,8 @@ class _Merge:
             wanted = self._result.groups_bytes(self._schema)
             if wanted > max(MOST_GROUPS_BYTES, self._contents.groups_bytes(self._origin)):
                 self._note_misfit(f"its groups, which would take {wanted >> 20} MiB: {TOO_MANY_GROUPS}")
-        if self._merged.rewritten and (size_bytes := _size_bytes(self._result)) > MOST_BYTES:
+        sizes = map(size_bytes_of, self._result.spaces.values())
+        if self._merged.rewritten and (size_bytes := sum(sizes)) > MOST_BYTES:
             why = f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
             self._note_misfit(f"its entries, which would take {size_bytes >> 20} MiB: {why}")
         return self._merged
@@ -596,7 +597,3 @@ class _Merge:
 
 def _row_in(held: Items, key: bytes) -> Row | None:
     return Row(items.order_in(held[key]), items.body_in(held[key])) if key in held else None
-
-
-def _size_bytes(contents: Contents) -> int:
-    return sum(sum(map(len, held)) + sum(map(len, held.values())) for held in contents.spaces.values())
