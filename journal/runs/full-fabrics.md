@@ -32,10 +32,16 @@ A run has 7 to 10 leaders in three minutes, and two or three blackouts of the wh
 | WAN, seed 21 | 6 | 2 | 43 s; 166 s |
 | Clos, seed 22, with a drain's patience stored | 3 | 2 | 22 s; 133 s |
 | WAN, seed 22, the same | 6 | 1 | 38 s; 148 s |
+| Clos, seed 23 | 0 | 0 | 24 s; 128 s |
+| WAN, seed 23 | 21 | 4 | 76 s; none in 150 s |
 
-- The undecided drains had a leader for 28 to 42 s of their minute, in three or four terms. A step that claims switches for maintenance takes up to 6 s there.
+- The undecided drains had a leader for 28 to 53 s of their minute, in three or four terms. A step that claims switches for maintenance takes up to 6 s there.
 - The other faults are packets that were lost although they had a path. In the cases that were traced, several switches failed during a blackout, the packets were buffered
   at their rack, and that rack was killed before a leader returned. The status says that an unknown number is missing from the counts. The rest were not traced.
 - On the WAN's thin links a placement takes 2 to 5 s, and each new leader begins it again.
+
+- At seed 23 of the WAN, a step that tried all eight switches of two drains took over 10 s. It was dropped for the requests that waited, and began again. Nothing flipped for 40 s.
+  A slow step now ends once it has decided one switch, and the next waits for half a second. By hand, with six such switches, an edit had taken 26 s, and now takes under 8.
+  Seven edits there got no answer before their clients gave up. They were applied later, which the check counts as eight more faults.
 
 On three cores the WAN had 22 faults.

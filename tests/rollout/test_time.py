@@ -8,7 +8,8 @@ import pytest
 from tasuki.errors import UnavailableError
 from tasuki.rollout import DEFAULT_POLICY, Receipt, RouteBatch, SteadyClock, intent, reconciler
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_full_links import with_a_thin_detour
+from tests.rollout.test_full_links import fabric, with_a_thin_detour
+from tests.rollout.test_partitions import progress
 from tests.rollout.test_slow_workers import SlowJobs, is_a_rehearsal
 from tests.simulator.control import Leader
 
@@ -126,3 +127,18 @@ def test_an_edit_does_not_wait_for_the_next_slow_claim_after_one_that_was_droppe
     cluster.until(lambda: slow.held)
     assert cluster.submit("a", "x", blocks=9, copies=1, entries="new") is None
     cluster.until(lambda: cluster.leader.state.pending("a"), within_s=1)
+
+
+def test_a_drain_of_many_switches_that_are_each_slow_to_fail_keeps_no_edit_waiting_for_them_all():
+    """Each of six switches in a row has only a thin way round it."""
+    links = "wh9 hm9 mn9 no9 op9 pq9 qr9 re9 ht1 te1"
+    cluster = Scenario(fabric(links, "h", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", blocks=9, copies=1)
+    delay_jobs(cluster, 1.5, lambda job: isinstance(job, RouteBatch) and job.jobs[0].outage.draining)
+    cluster.change(intent.request_maintenance, "m", tuple("mnopqr"), "operator", allow_drops=False)
+    began_s = cluster.now_s
+    while progress(cluster).state == "draining":
+        sent_s = cluster.now_s
+        assert cluster.submit("a", "x", blocks=9, copies=1, entries=str(sent_s)) is None
+        cluster.until(lambda: cluster.deployment("a").live_version == cluster.deployment("a").version)
+        assert cluster.now_s < min(sent_s + 8, began_s + 30)

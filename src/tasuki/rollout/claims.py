@@ -4,6 +4,7 @@ A switch is claimed only together with new routes for all that cross it, and onl
 """
 
 import enum
+import math
 from collections.abc import Mapping
 from functools import partial
 
@@ -45,6 +46,10 @@ def _unloaded(
     """Say whether a switch lacks one of the segments that are wanted on it, as far as is known."""
     is_as_ordered = node and report and report.pipeline == node.pipeline.number
     return bool(wanted and not (node and is_as_ordered and node.segments.issuperset(wanted)))
+
+
+_FEW_SWITCHES = 8
+"""To halve so many takes about as many attempts as to try each by itself."""
 
 
 class Claims(enum.Enum):
@@ -97,6 +102,8 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     situation = yield from _claim_harmless(situation, to_drain, claims)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
+        if _has_taken_long(situation):  # Some have yet to be tried without drops.
+            refused = [switch for switch in refused if switch in situation.memory.drains]
         to_force = [switch for switch in refused if switch in state.may_drop()]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
     elif any(situation.in_service(switch) for switch in state.may_drop().intersection(ready)):
@@ -209,7 +216,8 @@ def _awaiting_moves(plan: Plan) -> Mapping[str, bool]:
 def _due(situation: Situation, switches: list[str]) -> list[str]:
     """Keep the switches that are in service, and have not been tried in vain against the present facts.
 
-    Those with the right of way go first, once the rest that they await has come.
+    Those with the right of way go first, once the rest that they await has come. Those that were slow to
+    fail go last.
     """
     in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
     setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
@@ -217,7 +225,8 @@ def _due(situation: Situation, switches: list[str]) -> list[str]:
         return in_service
     facts, awaiting = situation.facts(), _awaiting_rest(situation)
     due = [switch for switch in awaiting if switch in in_service and has_waited(situation, switch)]
-    for switch in in_service:
+    slow_tries_s = {switch: each.last_s for switch, each in setbacks.items() if each.rest_s}
+    for switch in sorted(in_service, key=lambda each: slow_tries_s.get(each, -math.inf)):
         if switch not in awaiting and situation.may_retry(setbacks.get(switch), facts, after_s=after_s):
             due.append(switch)
     return due
@@ -246,7 +255,9 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
         chosen = _with_detours_at_hand(situation, chosen)
     elif claims is not Claims.ALL:
         return situation
-    if len(chosen) > 1 and situation.memory.drains.keys().isdisjoint(chosen):
+    has_just_failed = situation.now_s < situation.memory.slow_to_fail_s + situation.policy.wait_for_rest_s
+    is_hopeful = maintained.isdisjoint(chosen) or not has_just_failed
+    if len(chosen) > 1 and is_hopeful and situation.memory.drains.keys().isdisjoint(chosen):
         trial, reasons, _ = yield from try_claiming(situation, chosen, allow_drops=False)
         if not reasons and not (yield from _lasting_harm(trial, chosen, allow_drops=False)):
             return _begin_draining(trial, chosen)
@@ -294,12 +305,23 @@ def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]
     if any(switch in rejected and switch in given.memory.awaiting_rest for switch in switches[:1]):
         together = []  # It has the right of way, and may yet go by itself, on borrowed room.
     situation = yield from _claim_or_halve(given, together, allow_drops=False)
+    has_tried = bool(together)
     for switch, reasons in rejected.items():
         if situation is given:
-            situation = yield from _claim_or_halve(given, [switch], allow_drops=False)
+            if has_tried and _has_taken_long(given):
+                break
+            situation, has_tried = (yield from _claim_or_halve(given, [switch], allow_drops=False)), True
         else:
             mark_blocked(situation, switch, reasons, may_pass=True)
     return situation
+
+
+def _has_taken_long(situation: Situation) -> bool:
+    """Say whether a step that has decided some switch should leave the others to the next step.
+
+    Nothing is committed while it lasts. If it were dropped for that, all that it has found would be lost.
+    """
+    return situation.memory.clock_s > situation.now_s + situation.policy.slow_step_s
 
 
 def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: bool) -> Procedure[Situation]:
@@ -329,8 +351,10 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     if len(switches) == 1:
         mark_blocked(situation, switches[0], reasons, may_pass=may_pass)
         return situation
-    middle = len(switches) // 2
+    middle = 1 if len(switches) <= _FEW_SWITCHES and _has_taken_long(situation) else len(switches) // 2
     situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
+    if _has_taken_long(situation):
+        return situation
     return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
 
 

@@ -201,7 +201,8 @@ def _may_wait(situation: Situation, *, has_news: bool) -> bool:
     if is_awaited and situation.now_s < memory.could_wait_s + situation.policy.tick_s:
         return False
     memory.could_wait_s = situation.now_s
-    return not memory.are_claims_put_off
+    has_paused = situation.now_s >= memory.slow_to_fail_s + situation.policy.pause_after_a_slow_claim_s
+    return has_paused and not memory.are_claims_put_off
 
 
 def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dict[str, Need]:

@@ -21,6 +21,8 @@ class Policy:
     """While edits queue up, the planner stands back for as long as its last step took, up to this."""
     slow_step_s: float = 1.0
     """The step after one that took this long claims no switch."""
+    pause_after_a_slow_claim_s: float = 0.5
+    """If that step tried a switch in vain, none is tried for this long, so that rollouts can go on."""
     commits_wait_s: float = 5.0
     """A step that keeps requests waiting this long is dropped for them. The next gets twice as long."""
     answer_within_s: float = 120.0

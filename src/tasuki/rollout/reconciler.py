@@ -320,7 +320,7 @@ class Reconciler:
         """Take in one event, and return what is to be done, in order."""
         if now_s > self._now_s + self.policy.stall_s:  # It was not running, and reports are still unread.
             self._reports_trusted_s = now_s + self.policy.tick_s
-        self._now_s = now_s
+        self._now_s = self._memory.clock_s = now_s
         self._has_new_events = not isinstance(event, Tick)
         match event:
             case Asked(ticket, request, guard):
@@ -540,8 +540,9 @@ class Reconciler:
             yield from until(lambda: self._write is None)
         took_s = self._now_s - situation.now_s
         self._timing.note_finished_step(situation, took_s)
-        self._memory.put_off_drains(situation.now_s, self.policy.steps_between_retries * took_s)
-        self._put_off_claims(was_slow=took_s >= self.policy.slow_step_s)
+        rest_s, was_slow = self.policy.steps_between_retries * took_s, took_s >= self.policy.slow_step_s
+        self._memory.put_off_drains(situation.now_s, rest_s, was_slow=was_slow)
+        self._put_off_claims(was_slow=was_slow)
         if self.state is not situation.state:
             state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
             until_s, reports = self._date_of_reports_s(), self.situation()

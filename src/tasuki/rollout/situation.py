@@ -416,8 +416,12 @@ class Memory:
     """By deployment."""
     giving_way_since_s: float | None = None
     """Since when drains, loads and flips have been standing back for repairs."""
+    clock_s: float = -math.inf
+    """The time of the leader's latest event. A step's `Situation.now_s` stays at when the step began."""
     are_claims_put_off: bool = False
     """For one step, since the last was slow."""
+    slow_to_fail_s: float = -math.inf
+    """When the last slow step ended that had tried a switch in vain."""
     claimed_s: float = -math.inf
     """When a switch was last claimed."""
     could_wait_s: float = -math.inf
@@ -435,11 +439,13 @@ class Memory:
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 
-    def put_off_drains(self, tried_s: float, rest_s: float) -> None:
+    def put_off_drains(self, tried_s: float, rest_s: float, *, was_slow: bool) -> None:
         """Have the switches rest that were tried in vain at this time."""
         for switch, setback in self.drains.items():
             if setback.last_s == tried_s:
                 self.drains[switch] = replace(setback, rest_s=rest_s)
+                if was_slow:
+                    self.slow_to_fail_s = self.clock_s
 
     @contextlib.contextmanager
     def undone_on_failure(self) -> Iterator[None]:
