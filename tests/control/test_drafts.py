@@ -7,9 +7,13 @@ import pytest
 
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError, UnsupportedError
+from tasuki.fabric import dump_service
+from tasuki.p4 import EGRESS_SESSIONS
 from tasuki.workload import RMT, clos
 from tests.control.test_memos import compiled, documents, slight_edits
+from tests.split.test_rewording import SERVICE
 from tests.support.cluster import body, entries, running_rig
+from tests.support.programs.lab import EGRESS_CLONE, Shape
 
 
 @pytest.mark.parametrize("family", ["modular", "tangled"])
@@ -41,6 +45,19 @@ def test_a_drafted_segment_that_fails_its_trial_gives_way_to_the_plain_split():
     built = compiled(document, None, target, drafts.append)
     [draft] = drafts
     assert set(draft.build.programs).isdisjoint(built.build.programs)
+
+
+def test_a_program_that_is_split_again_without_its_clones_sends_no_second_draft():
+    program, drafts = Shape(clones=(EGRESS_CLONE,), idle_tables=8).program(), []
+
+    def target(segment):
+        if EGRESS_SESSIONS in segment.tables():
+            raise UnsupportedError("It cannot clone.")
+        return Segment(segment)
+
+    built = compiled({"program": program, **dump_service(SERVICE)}, None, target, drafts.append)
+    assert [each.code for each in built.build.chain.warnings] == ["clones_left_out"]
+    assert len(drafts) == 1
 
 
 def test_a_draft_misses_no_slight_edit():

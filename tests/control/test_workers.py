@@ -162,3 +162,15 @@ async def test_interim_results_and_the_last_arrive_whole_and_in_order_whatever_t
             heard = []
             heard.append(await workers.run(partial(echo_in_three, message), None, on_interim=heard.append))
             assert heard == [message[::-1], len(message), message]
+
+
+async def test_a_caller_who_fails_on_an_interim_result_leaves_no_reply_for_the_next_job():
+    def fail(_interim) -> None:
+        raise ValueError
+
+    with contextlib.closing(Workers(clos(), preload=[], splitters=2)) as workers:
+        await until(lambda: workers.idle_splitters == 2)
+        with contextlib.suppress(ValueError):
+            await workers.run(partial(echo_in_three, b"first"), "a", on_interim=fail)
+        for message in (b"second", b"third"):
+            assert await workers.run(partial(echo_in_three, message), "b") == message

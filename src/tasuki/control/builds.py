@@ -119,9 +119,11 @@ def compile_version(
 
     def split_program(program: Program) -> Split | Refusal:
         def send_draft(written: Split) -> None:
+            nonlocal on_draft
             arrays = _arrays(heir, blobs, program, written, loader.first_entries, ended_rows)
             if on_draft and isinstance(arrays, Arrays) and (draft := _draft(job, request, written, arrays)):
                 on_draft(draft)
+                on_draft = None  # The program may be split again, without its clones.
 
         registers, copies = registers_as_cut(heir), request.service.copies
         drafting = send_draft if on_draft and _has_few_rows(request, kept) else None

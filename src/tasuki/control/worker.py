@@ -81,8 +81,8 @@ class Worker:
                 mailbox.put_request(request)
                 writer.write(len(request).to_bytes(_LENGTH_BYTES))
                 while isinstance(outcome := await _next_message(reader, mailbox), _Interim):
-                    if on_interim:
-                        on_interim(outcome.result)
+                    if on_interim:  # If it raised here, the next job would be given this one's reply.
+                        asyncio.get_running_loop().call_soon(on_interim, outcome.result)
                 mailbox.shrink()
             finally:
                 watchdog.cancel()
