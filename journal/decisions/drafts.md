@@ -61,6 +61,8 @@ A draft holds its room until the rows are compiled, and other tenants' refusals 
 
 ## What failed
 
+- **A second draft.** From 14e16ab1 to 43b1b223, a program that was split again without its clones sent two. The second raised in the leader, so a valid edit got a 503, and the worker
+  went back to the pool with a reply unread, which the next job of any tenant then met. No test of drafts had clones.
 - **mypyc** on `dataflow`, `carry` and `emit` gave the same segments, and no gain that stood out of the noise: `kestrel` 396 ms for 285, chains 925 for 908, side by side.
   The build took 138 s. The time is in sets, dictionaries and msgspec's structs, which it does not compile.
 - **AVX2 for the walk**: 0.643 s for 0.635, 0.580 for 0.569, and 0.651 for 0.655, on the same recorded calls.
