@@ -107,6 +107,8 @@ One that is *superseded in part* says at its top by what.
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)
 - [When a node wakes up](decisions/batching.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
+- [Serving steady registers in the native thread](decisions/the-native-gate.md)
+- [What a flip costs at line rate](decisions/flips-at-line-rate.md)
 - [Reading trains, and still counting every datagram](decisions/trains.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
@@ -157,6 +159,7 @@ One that is *superseded in part* says at its top by what.
 - [Faults aimed at flips and hand-overs](runs/faults-aimed-at-flips.md)
 - [Kestrel after the registers' protocol was replaced](runs/kestrel-after-the-new-register-protocol.md)
 - [Kestrel under its real load](runs/line-rate.md)
+- [Three million packets a second](runs/three-million-packets.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
 - [No counts were shown for 14 s, and the machine was to blame](runs/a-check-on-a-suspended-machine.md)

@@ -1,0 +1,23 @@
+# Three million packets a second
+
+`benchmarks.packets.line_rate` on `kestrel`, with seeds that nothing was tuned on, on a virtual EPYC of 32 cores that ran nothing else.
+"Stolen" is how long its cores waited for their host in a whole run. No packet was wrong or unexplained in any run.
+
+## The native gate alone
+
+Before is 020c0dfb and after is 4dced2d2, both as they were before the vector engine was merged. They ran alternately:
+`--ramp 3000 3000000 --pps 3000000 --seconds 30 --edits 10 --drain random`.
+
+| | before | after |
+|---|---|---|
+| stolen, s | 2, 197, 3 | 178, 86, 1 |
+| cores of the switches at 3,000 packets a second | 5.3, in the one run that showed it | 1.7, 1.6 |
+| of the whole cluster, without the generator | | 2.5, 2.4 |
+| nodes' Python while steady at three million | 6.9 to 8.3 | 1.5 to 3.2 |
+| median delay while steady, ms | 66 to 262 | 28 to 46 |
+| lost | 13%, 22%, 18% | **23%**, 6.5%, 5.8% |
+| median edit, s | 3.4, 3.9, 6.3 | **12.5**, 2.2, 1.9 |
+| slowest edit, s | 7.6, 7.9, 16.5 | **33.0**, 9.7, 6.5 |
+| the drain, s | 14, 13, 19 | **32**, 15, 11 |
+
+The machine was still full, and lost packets even while steady. The first run afterwards collapsed in its drain: see [what a flip costs](../decisions/flips-at-line-rate.md).
