@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from dataclasses import replace
 
 import pytest
 from finsy.proto import p4r
@@ -49,6 +50,18 @@ def test_a_large_file_keeps_its_writes_through_an_edit_an_undo_and_a_drain(tenan
         *range(30_000, 35_000),
     ]
     assert head.counts == {"big": COUNT + 4998}
+
+
+def test_a_large_file_may_change_its_rows_and_their_key_in_one_edit(tenant):
+    program = large_program(SIZE)
+    tenant.deploy(program, table_entries=rows(range(1, COUNT)))
+    [key] = program.tables()["big"].keys
+    rekeyed = large_program(SIZE, keys=(replace(key, kind="lpm"),))
+    prefixes = [row([number, 16], number + 1) for number in range(1, COUNT)]
+    assert not tenant.rig.client.plan("app", tenant.document(rekeyed, table_entries=prefixes)).reasons
+    tenant.deploy(rekeyed, table_entries=prefixes)
+    assert_shown(tenant, {5: 6, 20_000: 20_001})
+    assert tenant.rig.client.document("app", 2) == tenant.document(rekeyed, table_entries=prefixes)
 
 
 def test_a_large_file_that_is_sent_again_with_its_key_gets_its_first_answer_after_another_edit(tenant):

@@ -304,6 +304,11 @@ class Leader:
         request, plain = await self.workers.run(partial(read_sent_request, name, sent, earlier), tenant)
         return await self._document(plain or cast(bytes, sent), request)
 
+    async def read_amended(self, original: Document, body: bytes, tenant: str | None) -> Document:
+        """Parse a document that has the rows of the `original`. The store may not have those yet."""
+        request = await self.workers.run(partial(read_request, original.request.name, body), tenant)
+        return await self._document(body, replace(request, row_texts=original.request.row_texts))
+
     async def _document(self, body: bytes, request: Request) -> Document:
         texts = {name: held or await self.blobs.get(name) for name, held in request.row_texts.items()}
         return Document(body, replace(request, row_texts=texts), blobs=texts)

@@ -171,7 +171,7 @@ class _Edit:
                     await leader.entries.hold_writes(self.known)
                     holding.callback(leader.entries.release_writes, self.known)
                     leader.entries.end_admission(self.known)
-                document = await leader.read(name, body, self._tenant)
+                document = await leader.read_amended(document, body, self._tenant)
         return document, None
 
     async def _merged(
@@ -231,7 +231,9 @@ class _Edit:
             last_file = await leader.blobs.get(latest.file)
         keep = partial(keep_settings, present, last_file, self.document.body, self._mode, written)
         kept = await leader.workers.run(keep, self._tenant)
-        document = await leader.read(self.known.name, kept.body, self._tenant) if kept.body else self.document
+        document = self.document
+        if kept.body:
+            document = await leader.read_amended(document, kept.body, self._tenant)
         return document, Counter(kept.discarded)
 
     async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
@@ -246,7 +248,7 @@ class _Edit:
             return document, False
         inherit = partial(inherit_key_changes, name, latest, document.body)
         body, is_rekeyed = await leader.workers.run(inherit, self._tenant, deployment=self.known.id)
-        return await leader.read(name, body, self._tenant) if body else document, is_rekeyed
+        return await leader.read_amended(document, body, self._tenant) if body else document, is_rekeyed
 
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
         blobs, latest = self.leader.blobs, self._version(self.known.version)
