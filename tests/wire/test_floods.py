@@ -50,7 +50,7 @@ def api_port():
 
 
 def node_port():
-    return Connection(GuardedServer([], None)._protocol_factory(), {}, trusted=False)
+    return Connection(GuardedServer([], None)._protocol_factory(), None, {}, trusted=False)
 
 
 def connected(server):

@@ -57,7 +57,7 @@ class Holdings:
 
     def banks_to_add(self, wanted: Wanted) -> frozenset[BankKey]:
         """Return the banks whose contents the next write must bring."""
-        return banks_of_all(self._to_install(wanted)) - self._held.banks - self.prepared_banks
+        return self._banks_wanted(wanted) - self._held.banks - self.prepared_banks
 
     def cells_to_restore(self, wanted: Wanted) -> list[RestoreOrder]:
         """Return what must reach the node ahead of the `change`."""
@@ -66,9 +66,7 @@ class Holdings:
     def change(self, wanted: Wanted, contents: Mapping[str, bytes]) -> Change:
         """Return the one write that is needed. `contents` has each of `banks_to_add`, by its digest."""
         held, config, new = self._held, wanted.config, self._to_install(wanted)
-        banks = banks_of_all(new)
-        if held.banks:
-            banks |= banks_of_all({n: wanted.routes[n] for n in held.generations & wanted.routes.keys()})
+        banks = self._banks_wanted(wanted)
         commits = patch_between(self._commits_written, wanted.commits)
         return Change(
             config.boot,
@@ -96,6 +94,10 @@ class Holdings:
         banks = (held.banks - change.remove_banks).union(change.add_banks)
         self._held = Inventory(change.boot, change.revision, held.pipeline, generations, banks)
         self._commits_written, self.prepared_banks = wanted.commits, frozenset()
+
+    def _banks_wanted(self, wanted: Wanted) -> frozenset[BankKey]:
+        staying = self._held.generations & wanted.routes.keys() if self._held.banks else ()
+        return banks_of_all({**self._to_install(wanted), **{n: wanted.routes[n] for n in staying}})
 
     def _to_install(self, wanted: Wanted) -> Routes:
         """Leave out the committed generations that the node lacks: it has missed their start."""
