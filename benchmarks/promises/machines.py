@@ -14,7 +14,7 @@ from pathlib import Path
 
 from .cluster import PATIENCE_S, Processes, command
 
-NETWORK, HOSTS = "10.77.0.0/24", "10.77.0.254"
+NETWORK, HOSTS = "198.19.0.0/24", "198.19.0.254"
 CONTROL_MACHINES, NODE_MACHINES = ("c0", "c1", "c2"), ("a", "b", "c")
 
 
@@ -35,7 +35,7 @@ class Machines(Processes):
         names = control + nodes
         super().__init__(fabric, folder / names[0])
         self._file = folder / "machines.cluster"
-        self.addresses = {name: f"10.77.0.{number}" for number, name in enumerate(names, 1)}
+        self.addresses = {name: f"198.19.0.{number}" for number, name in enumerate(names, 1)}
         self._holders: dict[str, subprocess.Popen] = {}
         folder.mkdir()
         self._cable()

@@ -27,3 +27,18 @@ The same command and seed at 57921243, on 18 cores that were nearly free. One pa
 | `good_edits_pass` | Ten versions with a port on the silent machine were refused, since no flip could reach it. |
 
 A run just before, on three shared cores, had also broken `flows_keep_order`, `writes_end`, `changes_lose_nothing`, `errands_lose_nothing` and `primaries_hear_everything`. Those were not traced.
+
+The reordered packets there were the end of one backlog, which waited 16 s for routes after the return. The check allows 10 s for a repair.
+
+## With sweeps that need evidence
+
+At d0be89cf, on three cores, with stricter checks. Domains are now shared out by traffic, so the old seed cuts off other nodes than before. Seed 4107 ran `given-up` twice. **Neither passes.**
+
+| broken | seed 827871 | seed 4107 | cause |
+|---|---|---|---|
+| `woken_nodes_carry` | 1.7 s | 3.4 s | A fenced machine needs new routes from the leader, where a paused one needs only its neighbours. |
+| `counts_keep_up` | one reading, 5.7 s | one reading, 5.1 s | Drops were counted late, and the status said so. These two were not traced. |
+| `overestimates_have_a_cause` | held | 1,592 against 662 | A rack and a copier fell silent together. The bounds for what each had not reported are added. |
+| `several_failures_cost_a_second` | held | 52 packets | A deployment was deleted and made again during the cut, and lost its packets until its first routes. Most likely its rack took the VNI for the old one's. |
+
+A run at 7a6aafcc, before the last change to sweeps, had also broken `writes_end`: a controller's write timed out 0.4 s before the word counted, and its client took 14 s to connect again.
