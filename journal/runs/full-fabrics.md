@@ -21,10 +21,24 @@ python -m benchmarks.main_job work --edits 25 --gap 2 --refusals 1 --drain rando
 
 No packet was lost or wrong, nothing feasible was refused, and no refusal took over 0.5 s.
 
+## Before and after
+
+The outside checks' programs at 80%, with 14 edits and then the drain of 20 switches. The two commits ran in turn on the same kind of machine. They also differ by other work on the leader, the placer and the nodes.
+
+| | 42b35f93 | 4b5eef03 |
+|---|---|---|
+| 76 first versions live | 14.7, 13.2, 11.5 s | 10.7, 10.2, 10.4 s |
+| worst edit | 2.5, 4.1, 2.4 s | 3.3, 2.1, 2.4 s |
+| the drain | 10.6, 41.7, 40.8 s | 10.4, 6.5, 14.5 s |
+| worst bytes | 4 | 4 |
+| hops of the first versions | 12.3, 11.6, 11.0 | 12.0, 13.3, 13.0 |
+
+No packet was lost. Two of the three drains miss the target of 10 s, and were not traced. Nor was it traced which change costs the further hop.
+
 ## Under every kind of fault at once
 
 The outside check of racing tenants, drains and nine lanes of faults, on `planted-clos` and `planted-wan` side by side on twelve shared cores, at 300 packets a second.
-A run has 7 to 10 leaders in three minutes, and two or three blackouts of the whole control plane, of up to 30 s.
+A run has 6 to 10 leaders in three minutes, and two or three blackouts of the whole control plane, of up to 30 s.
 
 | run | faults | undecided drains | longest wait for an answer: in one leader's term; in all |
 |---|---|---|---|
@@ -34,8 +48,10 @@ A run has 7 to 10 leaders in three minutes, and two or three blackouts of the wh
 | WAN, seed 22, the same | 6 | 1 | 38 s; 148 s |
 | Clos, seed 23 | 0 | 0 | 24 s; 128 s |
 | WAN, seed 23 | 21 | 4 | 76 s; none in 150 s |
+| WAN, seed 23, with slow steps cut short | 7 | 3 | 53 s; none in 150 s |
+| Clos, seed 24, the same | 1 | 1 | 22 s; 126 s |
 
-- The undecided drains had a leader for 28 to 53 s of their minute, in three or four terms. A step that claims switches for maintenance takes up to 6 s there.
+- The undecided drains had a leader for 28 to 55 s of their minute, in three or four terms. A step that claims switches for maintenance takes up to 6 s there.
 - The other faults are packets that were lost although they had a path. In the cases that were traced, several switches failed during a blackout, the packets were buffered
   at their rack, and that rack was killed before a leader returned. The status says that an unknown number is missing from the counts. The rest were not traced.
 - On the WAN's thin links a placement takes 2 to 5 s, and each new leader begins it again.
