@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import random
+import socket
 import time
+from pathlib import Path
 
 import pytest
 
@@ -122,6 +124,26 @@ async def test_a_new_leader_hears_of_every_node_and_touches_none(rig, leader, ho
     async with Leader(rig.directory, epoch=3) as third:
         await until(lambda: third.history["s1"])
         assert third["s1"] is None
+
+
+def connections_to(address):
+    """The far ports of the established connections to an IPv4 address."""
+    local = f"{socket.inet_aton(address.host)[::-1].hex().upper()}:{address.port:04X}"
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    return {row[2] for row in rows if (row[1], row[3]) == (local, "01")}
+
+
+async def test_a_new_leader_takes_over_the_connections_even_amid_a_reprogramming(rig, leader, hosts):
+    before = connections_to(rig.directory.nodes["s0"].p4runtime)
+    leader.send("s0", reprogram=Pipeline(1, (segment(),)))
+    await until(lambda: any(report and report.reprogramming for report in leader.history["s0"]))
+    async with Leader(rig.directory, epoch=2) as successor:
+        await successor.settled()
+        await successor.deploy(1, bank(11), hosts.address)
+        assert await hosts.pass_through() == [11]
+        assert successor["s0"].reprogram_count == 1
+        assert all(None not in reports for reports in successor.history.values())
+        await until(lambda: before <= connections_to(rig.directory.nodes["s0"].p4runtime) != set())
 
 
 async def test_a_deposed_leader_changes_nothing_even_through_fresh_controllers(rig, leader):

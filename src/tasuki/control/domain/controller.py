@@ -12,6 +12,7 @@ from tasuki.control.domain import messages
 from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.driver import Driver, Surroundings
 from tasuki.control.domain.messages import FromController, FromLeader
+from tasuki.control.domain.spares import SpareChannels
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.fabric import Cabling, Fabric
 from tasuki.wire.channel import Channel, accept
@@ -58,6 +59,8 @@ class _Controller:
         self._name = name
         self._directory = directory
         self._process_states = ProcessStates(directory)
+        self._spares = SpareChannels()
+        self._following = asyncio.Lock()
         self._epoch = 0
         self._serving: set[asyncio.Task[None]] = set()
         self._leader: _LeaderChannel | None = None
@@ -65,6 +68,7 @@ class _Controller:
     def close(self) -> None:
         self._leave_leader()
         self._process_states.close()
+        self._spares.close()
 
     def _leave_leader(self) -> None:
         if self._leader is not None:
@@ -99,12 +103,17 @@ class _Controller:
         self._directory.learn(lead.added)
         log.info("following leader", epoch=epoch)
         blobs = Blobs(lambda digest: channel.send(messages.Fetch(digest)))
-        around = Surroundings(self._directory, self.watchdog, self._process_states, blobs, channel.send)
-        async with asyncio.TaskGroup() as tasks:
+        around = Surroundings(
+            self._directory, self.watchdog, self._process_states, blobs, channel.send, self._spares
+        )
+        async with self._following, asyncio.TaskGroup() as tasks:
             share = _Share(lead, around, tasks)
             tasks.create_task(_beat(channel))
-            while True:
-                share.obey(await channel.receive())
+            try:
+                while True:
+                    share.obey(await channel.receive())
+            finally:
+                around.has_leader_gone.set()
 
 
 async def _beat(channel: _LeaderChannel) -> None:

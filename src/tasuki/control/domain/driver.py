@@ -13,8 +13,10 @@ import structlog
 from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.holdings import Holdings, Wanted, banks_of_all
 from tasuki.control.domain.messages import Configure, FromController, Outranked, Relay, Report
+from tasuki.control.domain.spares import SpareChannels
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
-from tasuki.wire.directory import Directory
+from tasuki.grpc_channel import NodeChannel
+from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
 from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, PrepareBanksOrder, Query, RecableOrder
@@ -42,6 +44,8 @@ class Surroundings:
     process_states: ProcessStates
     blobs: Blobs
     tell_leader: Callable[[FromController], None]
+    spares: SpareChannels
+    has_leader_gone: asyncio.Event = field(default_factory=asyncio.Event)
     dial_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
@@ -113,12 +117,15 @@ class Driver:
             wait_s = min(2 * wait_s, _LONGEST_REDIAL_S)
 
     async def _session(self) -> None:
-        if self._around.directory.tls:
+        address = self._around.directory.nodes[self._node].p4runtime
+        spare = self._around.spares.take(address)
+        if self._around.directory.tls and not spare:
             async with self._around.dial_turn:
                 await asyncio.sleep(_TLS_DIAL_GAP_S)
-        client = NodeClient(self._node, self._around.directory, self._election_id)
+        client = NodeClient(self._node, self._around.directory, self._election_id, spare)
+        keep = partial(self._keep_for_next_leader, address)
         dead_interval = partial(self._dead_interval, client)
-        async with self._around.watchdog.watching(dead_interval) as watch, client.connected():
+        async with self._around.watchdog.watching(dead_interval) as watch, client.connected(keep):
             await self._hear(client, watch)
             self._client = client
             self._dialled.set()
@@ -128,6 +135,11 @@ class Driver:
                 tasks.create_task(self._pass_feeds(client))
                 while True:
                     await self._hear(client, watch)
+
+    def _keep_for_next_leader(self, address: Address, channel: NodeChannel) -> bool:
+        if is_worth_keeping := self._around.has_leader_gone.is_set() and self._client is not None:
+            self._around.spares.keep(address, channel)
+        return is_worth_keeping
 
     def _dead_interval(self, client: NodeClient) -> int:
         """Routes laid around a node that is only slow would cost packets, and give the rest more work."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -33,13 +33,15 @@ class EncodedFed:
 class NodeClient:
     """Raises the `TasukiError` that the node raised, or `UnavailableError` if the connection failed."""
 
-    def __init__(self, node: str, directory: Directory, election_id: ElectionId) -> None:
+    def __init__(
+        self, node: str, directory: Directory, election_id: ElectionId, channel: NodeChannel | None = None
+    ) -> None:
         addresses = directory.nodes[node]
         self._node = node
         self._device_id = addresses.device_id
         self._election_id = election_id
         self._keyring = directory.keyring
-        self._channel = NodeChannel(
+        self._channel = channel or NodeChannel(
             addresses.p4runtime.host,
             addresses.p4runtime.port,
             client_context(directory.tls),
@@ -50,15 +52,24 @@ class NodeClient:
         self._outcomes: asyncio.Queue[bytes] = asyncio.Queue()
 
     @contextlib.asynccontextmanager
-    async def connected(self) -> AsyncIterator[None]:
-        """Bids to be the primary. The outcome, and all that follows, comes from `receive`."""
+    async def connected(self, keep: Callable[[NodeChannel], bool] = lambda _: False) -> AsyncIterator[None]:
+        """Bids to be the primary. The outcome, and all that follows, comes from `receive`.
+
+        The connection ends with the block, unless `keep` says that it has taken the channel over.
+        """
         bid = p4r.MasterArbitrationUpdate(device_id=self._device_id, election_id=self._election_id.encode())
-        with contextlib.closing(self._channel):
+        try:
             with self._translated():
-                # Never exited, which would wait for the node's last word: it ends with the connection.
                 await self._stream.__aenter__()
                 await self._stream.send_message(p4r.StreamMessageRequest(arbitration=bid))
             yield
+        finally:
+            if keep(self._channel):
+                # An exit for an exception resets the stream, and does not wait for the node's last word.
+                with contextlib.suppress(*CONNECTION_FAILURES):
+                    await self._stream.__aexit__(asyncio.CancelledError, asyncio.CancelledError(), None)
+            else:
+                self._channel.close()
 
     async def receive(self) -> ElectionId | bytes | EncodedFed | None:
         """The highest election id that the node has seen, an encoded `NodeReport` or `Fed`, or an echo."""
