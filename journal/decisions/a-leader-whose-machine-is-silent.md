@@ -21,4 +21,19 @@ The first version timed its probe on the event loop, so a starved follower took 
 Two runs of the benchmark failed before any cut while tests of a higher priority filled its cores. In the one whose logs were kept, etcd answered nothing for 10 s.
 
 **Not built:** followers that follow the ledger, and storing the work done for an edit that is not yet acknowledged. A successor still reads the whole store, and splits and places such an edit again.
-In two of the cuts above it acknowledged the first of them 1.2 s after it began to lead. Large fabrics were not measured.
+In two of the cuts above it acknowledged the first of them 1.2 s after it began to lead.
+
+## On 1,200 switches
+
+`benchmarks.leader_cut` on `kestrel`, with TLS, on 12 cores of a busy machine. The guess was again that followers must keep warm. But a successor led its controllers 0.3 s after it had won, so a warm ledger could save no more than that.
+It then waited over 5 s for the nodes' reports.
+
+| | seconds from the cut until both edits were live |
+|---|---|
+| before | 12.1, 10.4, 11.9 |
+| The lost machine's nodes are spread over all other controllers. The first to join had got all of them. | 8.4, 11.8, 9.7 |
+
+The rest of that wait was dialling, so **controllers now keep their connections** for the next leader (`control/domain/spares.py`). They keep no state: the stream is reset, and the next begins with a bid and a whole report.
+With 168 nodes and TLS on two cores, a successor had heard them all after 1.67, 1.66 and 1.37 s before, and after 0.25, 0.25 and 0.24 s with that. The nodes of lost controllers must still be dialled.
+
+**Not built:** taking submissions before the nodes have reported, which would overlap a split of about 0.6 s with that wait. The checks ahead of the split would first have to be shown to need no report.

@@ -48,3 +48,5 @@ Those bytes find no room in a full socket, so 32 KB of unread data still count a
 That cost was needless wherever every datagram came back at once. So a node now sends four at each check, and is patient only if some answer of the last 10 s was lost, or took over 0.1 s.
 With 25% lost each way, `benchmarks.congestion` still fenced nobody and lost none of 150,221 packets, in one run. A queue that favours small flows could let all datagrams through while TCP starves. That was not tried.
 TCP's own signs do not serve: an acknowledged probe says nothing of the way back, and a firewall looks like loss.
+With 60 tenants on 64 switches and two cores, one of two runs lost packets before the change. The one run after it, which also had other changes, lost none of 92,158.
+The simulator's nodes still take any live neighbour's ended session for a fence. 84 fresh seeds passed with the new rule in its place.
