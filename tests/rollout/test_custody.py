@@ -27,6 +27,7 @@ from tests.rollout.test_failures import fail, lost_since
 from tests.rollout.test_partitions import cut_off
 from tests.rollout.test_stops import restart_all, restore, start
 from tests.rollout.test_waits import reprogram, slow_cluster
+from tests.simulator.tenants import MODEL
 from tests.support.steps import counted_steps
 
 REGISTER = "a:r0"
@@ -618,3 +619,26 @@ def test_the_keepers_are_let_go_by_an_owner_that_no_packet_can_reach():
     for name in "mn":
         cluster.change(intent.end_maintenance, name, "operator")
     expect_counting_to_go_on(cluster)
+
+
+def test_packets_wait_for_a_restarted_owner_that_is_the_only_way_to_its_standby():
+    model = replace(MODEL, reprogram_ms=3000)
+    cluster, owner, spare = Scenario(small_clos(pods=1, model=model)), "pod0-agg1", "plane0-spine1"
+    build = cluster.build("a", "X")
+    cluster.promises.propose(build)
+    others = frozenset(cluster.fabric.switches) - {owner, spare}
+    cluster.acknowledge("a", build, cluster.propose("a", build, others))
+    cluster.settle()
+    pause(cluster, [spare])
+    cluster.wait(3)
+    assert set(cluster.fabric.neighbours[holders(cluster)[1]]) == {owner}
+    wake(cluster, spare)
+    cluster.wiring.kill(owner)
+    cluster.wait(3)
+    cluster.wiring.start(owner)
+    cluster.until(lambda: cluster.leader.state.node(owner).admin_state is AdminState.REPROGRAMMING)
+    cluster.wait(1)
+    first = len(cluster.promises.packets)
+    cluster.wait(4)
+    assert not lost_since(cluster, first)
+    assert losses(cluster) == 0

@@ -96,7 +96,9 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
         # But stranded flows do not wait for a failed node to open that way, unless drops are allowed.
         if situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old):
-            reasons += unrouted_hand_overs(new)
+            # One that the present routes lack as well is no reason to drop packets that could be buffered.
+            excused = unrouted_hand_overs(old) if proposal.waits and not current.waits else ()
+            reasons += tuple(each for each in unrouted_hand_overs(new) if each not in excused)
     if not (reasons or overloads) or not buffering.is_dropping(situation, current):
         return reasons + overloads
     # Any path is better than none after a failure. But flows that a drain had leave to cut off wait for room.
