@@ -4,12 +4,12 @@ import pytest
 
 from tests.simulator.registers import RegisterWorld
 
-SEEDS_PER_TEST = 25
+SEEDS, SEEDS_PER_TEST = range(501), 25
 
 
-@pytest.mark.parametrize("first", range(0, 500, SEEDS_PER_TEST))
+@pytest.mark.parametrize("first", SEEDS[::SEEDS_PER_TEST])
 def test_no_failure_forks_a_register_undoes_a_write_or_reorders_a_flow(first):
-    for seed in range(first, first + SEEDS_PER_TEST):
+    for seed in SEEDS[first : first + SEEDS_PER_TEST]:
         try:
             RegisterWorld.of(seed).run()
         except Exception as error:
