@@ -161,3 +161,22 @@ def test_a_recovery_takes_the_cells_that_a_lone_owner_gave_to_the_standby_of_aba
     cluster.wait(15)
     assert histories.last_shown[REGISTER].switch != owner
     assert includes(histories.last_shown[REGISTER], copied)
+
+
+def test_a_recovery_takes_the_cells_that_a_restarted_standby_got_under_abandoned_routes():
+    cluster = counting_on(three_hosts())
+    (owner, standby), histories = holders(cluster), cluster.promises.histories
+    with cluster.stalled():
+        cluster.fail_node(standby, "kill", 1)
+        cluster.wait(3)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    assert cluster.leader.state.pending("a").routing.holders[REGISTER] == holders(cluster) == (owner, standby)
+    with cluster.stalled():
+        cluster.wait(1)
+        copied = histories.latest_in(cluster.wiring.processes[standby].machine.cells(REGISTER))
+        cluster.fail_node(owner, "kill", 30)
+        cluster.wait(1)
+    cluster.wait(15)
+    assert histories.last_shown[REGISTER].switch != owner
+    assert copied and includes(histories.last_shown[REGISTER], copied)
+    assert cluster.leader.state.totals["a"].register_losses == 1

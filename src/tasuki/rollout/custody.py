@@ -244,19 +244,23 @@ def _to_keep(
 
 
 def abandon(state: State, pending: Generation) -> None:
-    """Remove a pending generation, and make learners of the holders that it would have added."""
+    """Remove a pending generation, and make learners of the holders that it would have added.
+
+    A switch that had been written off counts as added, even if the current routes still name it.
+    """
     del state.generations[pending.number]
     if (current := state.current(pending.deployment)) is None:
         return
     keepers = dict(current.keepers)
     for register, holders in pending.routing.holders.items():
-        known = current.routing.holders.get(register, ())
+        earlier = pending.keepers.get(register, ())
+        known = {switch for each in earlier if each.generation == current.number for switch in each.switches}
         learners = [
             ReplicaSet((each,), pending.number, is_a_learner=True, is_awaited=False)
             for each in holders
             if each not in known
         ]
-        if learners and pending.keepers.get(register):
+        if learners and earlier:
             keepers[register] = (*learners, *keepers.get(register, ()))
     if keepers != current.keepers:
         state.generations[current.number] = replace(current, keepers=keepers)
