@@ -18,6 +18,9 @@ The loss was reported. Only the holders of committed generations were keepers, s
 A learner is a replica set of one switch, so the nodes need no new rule: a new holder concludes it as it does any other.
 The first attempt still failed on that seed. It kept the sets in the order in which they were added, and the search for the latest writes stopped before it came to the learners.
 
+A [review](../runs/a-second-review-of-changed-fault-tests.md) found a second gap. A standby that had restarted, and had fetched the cells again, became no learner, because the current routes still named it.
+The register then began from zero. A holder now counts as known only if it had not been written off when the abandoned routes were laid.
+
 ## A mistake of the judge
 
 Seed 3001494 at 4b876728 was no fault of the system. A standby was cut off, the lone owner was killed, and then so was the standby. Every copy was gone, and that was reported.
