@@ -32,6 +32,7 @@ It then waited over 5 s for the nodes' reports.
 |---|---|
 | before | 12.1, 10.4, 11.9 |
 | The lost machine's nodes are spread over all other controllers. The first to join had got all of them. | 8.4, 11.8, 9.7 |
+| And controllers keep their connections. The planner and the compiler had changed meanwhile too. | 7.9, 6.9, 6.6 |
 
 The rest of that wait was dialling, so **controllers now keep their connections** for the next leader (`control/domain/spares.py`). They keep no state: the stream is reset, and the next begins with a bid and a whole report.
 With 168 nodes and TLS on two cores, a successor had heard them all after 1.67, 1.66 and 1.37 s before, and after 0.25, 0.25 and 0.24 s with that. The nodes of lost controllers must still be dialled.
