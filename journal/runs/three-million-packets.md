@@ -21,3 +21,17 @@ Before is 020c0dfb and after is 4dced2d2, both as they were before the vector en
 | the drain, s | 14, 13, 19 | **32**, 15, 11 |
 
 The machine was still full, and lost packets even while steady. The first run afterwards collapsed in its drain: see [what a flip costs](../decisions/flips-at-line-rate.md).
+
+## One stateful tenant
+
+At 8282bd66, on 12 cores of a shared machine, once: `--tenant lb-00 --declared 2000000 --ramp 800000 1200000 1600000 2000000`.
+
+| offered | carried | median delay |
+|---|---|---|
+| 0.8 million | all | 7 to 8 ms |
+| 1.2 million | all | 10 to 12 ms |
+| 1.6 million | 1.1 to 1.4 million | 55 to 262 ms |
+| 2 million | 1.3 to 1.4 million | 28 to 33 ms |
+
+The busiest switch's one thread is the limit, at 0.6 µs a packet. It took 1.0 before the vector engine, and the tenant then carried 0.85 million. All that was lost was shed at the ingress.
+In another run, on cores so busy that only a quarter of the packets were carried, no node was fenced.
