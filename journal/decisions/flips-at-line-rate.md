@@ -14,7 +14,8 @@ One run dropped 78,000 packets inside the fabric, as `hold_overflow` and `link_o
 3. **The news that cores are short took cores.** Each of 300 endpoints took a turn for it ten times a second: 0.9 of 12 cores. One with nothing to limit now rests for 0.4 s, which halved that on `medium`.
 4. **A hold that filled told nobody.** At three quarters it now has its deployment shed at the ingress.
 
-The first two were found by reading, and were not timed by themselves. [The runs](../runs/three-million-packets.md) have them together with the vector engine.
+The first two were found by reading, and were not timed by themselves. [The one run since](../runs/three-million-packets.md) overflowed nothing inside the fabric,
+and its endpoints stayed under 4.5 cores in the drain. But it lost 14%, and Python still peaked at 10 cores.
 
 ## Where Python's time goes in a drain
 

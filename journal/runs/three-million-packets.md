@@ -1,7 +1,7 @@
 # Three million packets a second
 
 `benchmarks.packets.line_rate` on `kestrel`, with seeds that nothing was tuned on, on a virtual EPYC of 32 cores that ran nothing else.
-"Stolen" is how long its cores waited for their host in a whole run. No packet was wrong or unexplained in any run.
+"Stolen" is how long its cores waited for their host in a whole run. No packet was wrong in any run, or unexplained in any that was finished.
 
 ## The native gate alone
 
@@ -21,6 +21,22 @@ Before is 020c0dfb and after is 4dced2d2, both as they were before the vector en
 | the drain, s | 14, 13, 19 | **32**, 15, 11 |
 
 The machine was still full, and lost packets even while steady. The first run afterwards collapsed in its drain: see [what a flip costs](../decisions/flips-at-line-rate.md).
+
+## With the vector engine and cheaper flips
+
+One run at f00d81bb, with 150 s stolen: `--pps 3000000 --seconds 45 --edits 15 --drain random`. A time limit cut it off after 41 s, so it has no figures for edits.
+
+| | |
+|---|---|
+| lost | **14%**. All but 29 packets were shed at the ingress. |
+| lost before the drain began | 6.6%, from a cold start |
+| cores of the machine | 24 to 30 |
+| nodes' Python: beside edits; in the drain | 2.6 to 3.3; up to 10.1 |
+| median delay: beside edits; in the drain | 46 to 78 ms; 262 to 312 ms |
+| the drain | 18.8 s |
+
+This run shows no gain over the native gate alone, whose runs lost 6% with 1 s stolen and 23% with 178 s. A packet takes about 9 µs, against an estimated floor of 3.8.
+The highest rate that loses none was not measured, nor were `--tangled`, full tables, five million a second, or kills at this rate.
 
 ## One stateful tenant
 
