@@ -7,7 +7,6 @@ from tasuki.forwarding import Phase, Progress
 from tasuki.rollout import Observer
 from tasuki.rollout.lifecycle import Cause
 from tests.rollout.scenario import Scenario
-from tests.simulator.world import World
 
 
 class Rollout:
@@ -68,9 +67,3 @@ def test_nobody_waits_for_a_node_that_is_out_of_reach():
     rollout = Rollout(Phase.SUPERSEDED)
     rollout.observer.hear(rollout.relays[0], None, 0.0)
     assert all(rollout.wakes(rollout.racks, Progress(Phase.CLOSED)))
-
-
-@pytest.mark.parametrize("seed", range(8))
-def test_every_promise_holds_under_faults_with_a_leader_that_waits_for_milestones(monkeypatch, seed):
-    monkeypatch.setattr(World, "waits_for_milestones", True)
-    World.of(seed).run()

@@ -292,8 +292,7 @@ class Leader:
         expect(not is_older, NO_DROPS, f"the counts of {node} go back")
         if report:
             self._last_reports[node] = report
-        state = self.state if self.world.waits_for_milestones else None
-        self._has_news |= self._observer.hear(node, report, self.world.now_s + self._skew_s, state)
+        self._has_news |= self._observer.hear(node, report, self.world.now_s + self._skew_s, self.state)
 
     def fail_a_controller(self) -> None:
         """Its nodes go to the other, which may still have reports of them on their way when they go back."""

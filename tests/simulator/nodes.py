@@ -55,6 +55,7 @@ class Cells:
 class Session:
     queues: dict[str, deque] = field(default_factory=dict)
     ended_by: set[str] = field(default_factory=set)
+    was_fenced: bool = False
 
 
 class WatchedLoop(PacketLoop):
@@ -242,7 +243,7 @@ class Wiring:
     def fence_itself(self, process: Process) -> None:
         """As the datapath does when it wakes from a pause, if some neighbour has fenced it meanwhile."""
         was_paused, process.was_paused = process.was_paused, False
-        has_fenced = (each.ended_by and name in self.processes for name, each in process.sessions.items())
+        has_fenced = (each.was_fenced for each in process.sessions.values())
         for neighbour in list(process.sessions) if was_paused and any(has_fenced) else ():
             self._end(process, neighbour)
 
@@ -308,6 +309,8 @@ class Wiring:
                 process.silent_since_s.pop(neighbour, None)
                 process.machine.suspect(neighbour, is_suspect=False)
             elif now_s > process.silent_since_s.setdefault(neighbour, now_s) + FENCE_S:
+                if session := process.sessions.get(neighbour):
+                    session.was_fenced = True
                 self._end(process, neighbour)
             elif now_s > process.silent_since_s[neighbour] + FENCE_S / 3 and neighbour in process.sessions:
                 process.machine.suspect(neighbour, is_suspect=True)

@@ -70,8 +70,6 @@ class World:
     is_strict = True
     """Links have rates, each port has several flows, controllers use registers, and registers are held to
     `verdicts.py`. Scenarios that are written by hand do without, since they count on their timing."""
-    waits_for_milestones = False
-    """Whether its leader does, as a real one. That would change what each of the tests' seeds stands for."""
     puts_off_routine = True
     """Routine writes and unawaited reports take as long as they may. Otherwise they go at once."""
     leader_type = Leader
